@@ -37,6 +37,7 @@ std::string get_name(MessageType type) {
        {"join_request", "join_refusal", "join_acceptance", "rejection", "view_request", "view_update", "ping",
         "pong", "report", "prepare", "promise", "accept", "accepted", "leave_command", "probe_request",
         "probe_reply", "join_values"}},
+      {MessageType::flow_acknowledgement, {"flow_acknowledgement", "flow_probe"}},
       {MessageType::echo_request, {"echo_request", "echo_reply", "speed_request", "speed_reply"}},
       {MessageType::sync_request,
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",

@@ -8,28 +8,17 @@
 
 namespace lifeline::detail {
 
-KeyStreamId get_key_stream_id(const View& view) {
-  KeyStreamId id{.phase_index = view.phase.index};
-  for (const ShardConfig& shard : view.shards) {
-    id.routing_epoch = std::max(id.routing_epoch, shard.kind == ShardKind::keys ? shard.term : 0);
-  }
-  return id;
-}
-
 KeyRouting::KeyRouting(const View& view) {
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::keys) {
-      partitions_.push_back({.primary = shard.get_primary(), .id = shard.id});
+      partitions_.push_back(shard.id);
       root_count_ += shard.parent == ShardId::none ? 1 : 0;
       depth_ = std::max(depth_, shard.range.depth);
     }
   }
-  const std::vector<Partition> pool = partitions_;
-  std::ranges::sort(partitions_);
   for (const PoolDirectory::Entry& entry : make_pool_directory(view, ShardKind::keys, root_count_).entries) {
-    const auto partition = std::ranges::lower_bound(partitions_, pool[entry.shard_index]);
     partition_indices_.insert(partition_indices_.end(), std::size_t{1} << (depth_ - entry.range.depth),
-                              static_cast<std::uint32_t>(partition - partitions_.begin()));
+                              entry.shard_index);
   }
 }
 
@@ -55,8 +44,8 @@ void KeyRouting::visit_routed_records(const RecordBlocks& blocks, Visitor visit)
   }
 }
 
-/// A counting sort into one buffer, which the batches share.
-std::map<NodeId, KeyBatch> KeyRouting::route_blocks(const RecordBlocks& blocks) const {
+/// A counting sort into one buffer, which the blocks share.
+RoutedBlocks KeyRouting::route_blocks(const RecordBlocks& blocks) const {
   std::vector<std::size_t> sizes(2 * partitions_.size());
   visit_routed_records(blocks, [counts = sizes.data()](std::size_t index, BytesView encoding) {
     counts[index] += encoding.size();
@@ -68,17 +57,15 @@ std::map<NodeId, KeyBatch> KeyRouting::route_blocks(const RecordBlocks& blocks) 
     outputs[index] = write_bytes(outputs[index], encoding.data(), encoding.size());
   });
   const SharedBytes records(std::move(sorted_records));
-  std::map<NodeId, KeyBatch> batches;
+  RoutedBlocks routed_blocks;
   for (std::size_t index = 0, end = 0; index < sizes.size(); ++index) {
     if (const std::size_t size = sizes[index]; size > 0) {
-      const Partition& partition = partitions_[index / 2];
-      KeyBatch& batch = batches[partition.primary];
-      batch.parts.push_back({partition.id, static_cast<RecordFormat>(index % 2), size});
-      batch.records = records.make_slice(end - batch.records.size(), batch.records.size() + size);
+      routed_blocks.emplace_back(partitions_[index / 2], RecordBlock{static_cast<RecordFormat>(index % 2),
+                                                                     records.make_slice(end, size)});
       end += size;
     }
   }
-  return batches;
+  return routed_blocks;
 }
 
 }  // namespace lifeline::detail

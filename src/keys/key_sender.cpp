@@ -13,58 +13,62 @@ constexpr std::size_t max_full_flight_bytes = std::size_t{16} << 20U;
 constexpr std::size_t flights_per_window = 4;
 constexpr std::size_t window_bytes_per_worker = std::size_t{256} << 10U;
 
-/// More flights than this are in progress only if they are full.
+/// Beyond this many flights, one that is not full starts only if the links have capacity, and after
+/// `extra_flight_interval` plus the usual time of a flight. A silent node keeps all flights open.
 constexpr std::size_t max_partial_flight_count = 2;
-/// A batch costs about a quarter of this at each end, which bounds the cost of partial flights on many nodes.
-constexpr Duration min_interval_per_batch = std::chrono::microseconds(80);
-constexpr std::size_t free_batch_count = 4;
+constexpr Duration extra_flight_interval = std::chrono::milliseconds(20);
+/// A block costs about a quarter of this at each end, which bounds the cost of partial flights on many nodes.
+constexpr Duration min_interval_per_block = std::chrono::microseconds(20);
+constexpr std::size_t free_block_count = 16;
 
 }  // namespace
 
-KeySender::KeySender(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                     Workers& workers, std::function<void(KeyData)> deliver_locally)
+KeySender::KeySender(MemberContext& context, Messenger& messenger, Workers& workers,
+                     KeyStreams::LocalHandler deliver_locally)
     : context_(context),
-      messenger_(messenger),
-      detector_(detector),
+      flow_control_(messenger.get_flow_control()),
       workers_(workers),
-      deliver_locally_(std::move(deliver_locally)) {
-  messenger.register_handler(this, &KeySender::on_key_receipt);
-}
+      streams_(context, messenger, std::move(deliver_locally),
+               std::bind_front(&KeySender::on_acknowledgement, this)) {}
 
 void KeySender::on_view() {
   const View& view = context_.get_view();
   const Member& self = *view.find_member(context_.get_self());
+  pool_requester_.on_view();
   is_paused_ = !find_rescue_nodes(view).empty();
   full_flight_bytes_ =
       std::clamp(view.members.size() * record_block_size, min_full_flight_bytes, max_full_flight_bytes);
   window_bytes_ =
       (flights_per_window * full_flight_bytes_) + (self.process.worker_count * window_bytes_per_worker);
-  const KeyStreamId previous_id = std::exchange(stream_id_, get_key_stream_id(view));
+  if (const auto count =
+          static_cast<std::size_t>(std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind));
+      std::exchange(partition_count_, count) != count) {
+    routing_.reset();
+  }
   if (self.task_shard == ShardId::none) {
-    // The view has rolled back all tasks whose records are not acknowledged.
-    restart_flights();
-    queued_blocks_.clear();
-    queued_bytes_ = unacknowledged_bytes_ = 0;
-    acknowledged_count_ = collected_count_;
-  } else if (stream_id_ != previous_id) {
-    check_invariant(is_empty() || stream_id_.phase_index == previous_id.phase_index,
-                    "a phase ends only after all key records are acknowledged");
-    restart_flights();
+    discard_records();  // The view has rolled back all tasks whose records are not acknowledged.
+  }
+  check_invariant(std::exchange(phase_index_, view.phase.index) == view.phase.index || is_empty(),
+                  "a phase ends only after all key records are acknowledged");
+  std::map<Ticket, RecordBlocks> split_blocks;
+  for (FlightBlock& block : streams_.on_view()) {
+    split_blocks[block.flight_id].push_back(std::move(block.records));
+  }
+  for (auto& [flight_id, blocks] : split_blocks) {
+    start_routing(flight_id, std::move(blocks));
   }
 }
 
-void KeySender::restart_flights() {
-  if (!routing_) {
-    return;
-  }
-  routing_.reset();
+void KeySender::discard_records() {
   streams_.clear();
-  for (; !flights_.empty(); flights_.pop_back()) {
-    context_.trace_branch("key_flight_restarted");
-    queued_blocks_.insert(queued_blocks_.begin(), flights_.back().blocks.begin(),
-                          flights_.back().blocks.end());
-  }
-  queued_bytes_ = unacknowledged_bytes_;
+  routing_jobs_.clear();
+  flights_.clear();
+  queued_blocks_.clear();
+  queued_bytes_ = unacknowledged_bytes_ = buffer_bytes_ = 0;
+}
+
+bool KeySender::is_acknowledged(Ticket ticket) const {
+  return ticket < (flights_.empty() ? get_first_queued_ticket() : flights_.begin()->first);
 }
 
 SpawnTracker::Ticket KeySender::collect_records() {
@@ -82,27 +86,38 @@ SpawnTracker::Ticket KeySender::add_records(RecordBlock block) {
   return ++collected_count_;
 }
 
+// The blocks of a flight mix its tickets, so the result can include records of other tickets.
 std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after, Ticket last,
                                                                    std::size_t max_bytes) const {
-  RecordBlocks selected_blocks;
   std::size_t byte_count = 0;
-  Ticket ticket = acknowledged_count_;
-  const auto select_block = [&](const RecordBlock& block) {
-    ++ticket;
-    if (ticket > after && ticket <= last) {
-      byte_count += block.bytes.size();
-      selected_blocks.push_back(block);
+  std::set<Ticket> flight_ids;
+  for (const auto& [id, flight] : flights_) {
+    if (id <= last && flight.last_ticket > after) {
+      flight_ids.insert(id);
+      byte_count += flight.unacknowledged_bytes;
     }
-    return byte_count <= max_bytes;
-  };
-  const auto select_flight = [&](const Flight& flight) {
-    return std::ranges::all_of(flight.blocks, select_block);
-  };
-  if (!std::ranges::all_of(flights_, select_flight) || !std::ranges::all_of(queued_blocks_, select_block)) {
+  }
+  RecordBlocks blocks;
+  for (Ticket ticket = std::max(after + 1, get_first_queued_ticket());
+       ticket <= last && byte_count <= max_bytes; ++ticket) {
+    byte_count += blocks.emplace_back(queued_blocks_.at(ticket - get_first_queued_ticket())).bytes.size();
+  }
+  if (byte_count > max_bytes) {
     return std::nullopt;
   }
-  check_invariant(ticket == collected_count_, "each ticket after the acknowledged ones has a block");
-  return selected_blocks;
+  for (const RoutingJob& job : routing_jobs_) {
+    if (flight_ids.contains(job.flight_id)) {
+      blocks.insert(blocks.end(), job.blocks.begin(), job.blocks.end());
+    }
+  }
+  RecordQueue joined_blocks;
+  streams_.visit_blocks([&](const FlightBlock& block) {
+    if (flight_ids.contains(block.flight_id)) {
+      joined_blocks.push_block(block.records);
+    }
+  });
+  std::ranges::copy(joined_blocks.get_blocks(), std::back_inserter(blocks));
+  return blocks;
 }
 
 void KeySender::poll(Report& report) {
@@ -110,12 +125,11 @@ void KeySender::poll(Report& report) {
   if (is_empty()) {
     return;
   }
-  if (stream_id_.routing_epoch == 0) {
-    report.needs_key_pool = true;
+  if (partition_count_ == 0) {
+    report.needs_key_pool = pool_requester_.is_request_due();
     return;
   }
-  // R53: every flight crosses the links of the rescue copies, and each of those changes a primary, which
-  // repeats all flights.
+  // R53: every flight crosses the links of the rescue copies.
   if (is_paused_) {
     context_.trace_branch("key_flights_paused");
     return;
@@ -123,98 +137,96 @@ void KeySender::poll(Report& report) {
   while (is_flight_due()) {
     start_flight();
   }
-  for (Flight& flight : flights_) {
-    if (flight.strand) {
-      flight.strand->run_completions();
+  for (auto job = routing_jobs_.begin(); job != routing_jobs_.end();) {
+    if (job->strand) {
+      job->strand->run_completions();
     }
-  }
-  for (auto& [primary, stream] : streams_) {
-    if (!stream.batches.empty() && primary != NodeId::none) {
-      poll_stream(primary, stream);
+    if (job->result) {
+      finish_routing(*job);
     }
+    job = job->result ? routing_jobs_.erase(job) : std::next(job);
   }
+  streams_.poll();
 }
 
 bool KeySender::is_flight_due() {
   if (queued_blocks_.empty() || unacknowledged_bytes_ - queued_bytes_ >= window_bytes_) {
     return false;
   }
-  return queued_bytes_ >= full_flight_bytes_ ||
-         (flights_.size() < max_partial_flight_count && context_.is_due(partial_flight_time_));
+  if (queued_bytes_ >= full_flight_bytes_) {
+    return true;
+  }
+  return context_.is_due(partial_flight_time_) &&
+         (flights_.size() < max_partial_flight_count ||
+          (!flow_control_.is_congested() && context_.is_due(last_flight_time_ + extra_flight_interval +
+                                                            (4 * flow_control_.get_delivery_time()))));
 }
 
 void KeySender::start_flight() {
-  Flight& flight = flights_.emplace_back();
-  for (; !queued_blocks_.empty() && flight.byte_count < full_flight_bytes_; queued_blocks_.pop_front()) {
-    flight.byte_count += queued_blocks_.front().bytes.size();
-    flight.blocks.push_back(std::move(queued_blocks_.front()));
+  if (buffer_bytes_ >= 4 * window_bytes_) {
+    streams_.copy_blocks();
+    for (auto& [id, flight] : flights_) {
+      buffer_bytes_ -= std::exchange(flight.buffer_bytes, 0);
+    }
   }
-  queued_bytes_ -= flight.byte_count;
+  const Ticket id = get_first_queued_ticket();
+  RecordBlocks blocks;
+  std::size_t byte_count = 0;
+  for (; !queued_blocks_.empty() && byte_count < full_flight_bytes_; queued_blocks_.pop_front()) {
+    byte_count += blocks.emplace_back(std::move(queued_blocks_.front())).bytes.size();
+  }
+  check_invariant(byte_count > 0, "a block of key records is not empty");
+  queued_bytes_ -= byte_count;
+  buffer_bytes_ += byte_count;
+  flights_[id] = {
+      .last_ticket = id + blocks.size() - 1, .unacknowledged_bytes = byte_count, .buffer_bytes = byte_count};
+  last_flight_time_ = context_.get_time();
+  start_routing(id, std::move(blocks));
+}
+
+void KeySender::start_routing(Ticket flight_id, RecordBlocks blocks) {
   if (!routing_) {
     routing_ = std::make_shared<const KeyRouting>(context_.get_view());
   }
-  if (flight.byte_count <= max_inline_record_bytes) {
-    return add_batches(flight, routing_->route_blocks(flight.blocks));
+  RoutingJob& job = routing_jobs_.emplace_back();
+  job.flight_id = flight_id;
+  job.blocks = std::move(blocks);
+  job.routing = routing_;
+  std::size_t byte_count = 0;
+  for (const RecordBlock& block : job.blocks) {
+    byte_count += block.bytes.size();
   }
-  const auto batches = std::make_shared<std::map<NodeId, KeyBatch>>();
-  flight.strand.emplace(context_.get_environment().get_executor())
-      .post_operation(
-          [routing = routing_, blocks = flight.blocks, batches] { *batches = routing->route_blocks(blocks); },
-          flight.byte_count, [this, &flight, batches] { add_batches(flight, std::move(*batches)); });
-}
-
-void KeySender::add_batches(Flight& flight, std::map<NodeId, KeyBatch> batches) {
-  flight.open_batch_count = batches.size();
-  for (auto& [primary, batch] : batches) {
-    streams_[primary].batches.emplace_back(std::move(batch), &flight);
-  }
-  const auto charged_count =
-      static_cast<Duration::rep>(std::max(batches.size(), free_batch_count) - free_batch_count);
-  partial_flight_time_ = context_.get_time() + (charged_count * min_interval_per_batch);
-}
-
-void KeySender::poll_stream(NodeId primary, Stream& stream) {
-  SendWindow& window = stream.window;
-  const auto send_batches = [&](std::vector<KeyBatch> batches) {
-    const StreamPosition position = window.record_send(context_, batches.size());
-    KeyData data{.stream = stream_id_, .position = position, .batches = std::move(batches)};
-    if (primary == context_.get_self()) {
-      deliver_locally_(std::move(data));
-    } else {
-      messenger_.send(primary, data);
-    }
-  };
-  while (window.get_sent() - window.get_acknowledged() < stream.batches.size() &&
-         !budget_.is_exhausted(context_)) {
-    const KeyBatch& batch = stream.batches[window.get_sent() - window.get_acknowledged()].first;
-    budget_.add_bytes(primary == context_.get_self() ? 0 : batch.records.size());
-    send_batches({batch});
-  }
-  if (window.is_probe_due(context_)) {
-    // R4: a link with pending traffic is watched, so that it is reported if it stays broken.
-    detector_.watch_node(primary);
-    send_batches({});
-  }
-}
-
-void KeySender::on_key_receipt(const Sender& sender, const KeyReceipt& message) {
-  const auto entry = streams_.find(sender.id);
-  if (message.stream != stream_id_ || entry == streams_.end()) {
-    context_.trace_branch("outdated_key_receipt_ignored");
+  if (byte_count <= max_inline_record_bytes) {
+    job.result = routing_->route_blocks(job.blocks);
     return;
   }
-  Stream& stream = entry->second;
-  std::uint64_t number = stream.window.get_acknowledged();
-  check_invariant(message.receipt.received <= number + stream.batches.size(),
-                  "a receipt counts only sent batches");
-  stream.window.record_receipt(context_, message.receipt);
-  for (; number < stream.window.get_acknowledged(); ++number) {
-    --stream.batches.front().second->open_batch_count;
-    stream.batches.pop_front();
+  const auto result = std::make_shared<RoutedBlocks>();
+  job.strand.emplace(context_.get_environment().get_executor())
+      .post_operation(
+          [routing = routing_, input = job.blocks, result] { *result = routing->route_blocks(input); },
+          byte_count, [&job, result] { job.result = std::move(*result); });
+}
+
+void KeySender::finish_routing(RoutingJob& job) {
+  if (job.routing != routing_) {
+    return start_routing(job.flight_id, std::move(job.blocks));
   }
-  for (; !flights_.empty() && flights_.front().open_batch_count == 0; flights_.pop_front()) {
-    acknowledged_count_ += flights_.front().blocks.size();
-    unacknowledged_bytes_ -= flights_.front().byte_count;
+  RoutedBlocks& blocks = job.result.value();
+  for (auto& [partition, block] : blocks) {
+    streams_.add_block(partition, {.records = std::move(block), .flight_id = job.flight_id});
+  }
+  const auto charged_count =
+      static_cast<Duration::rep>(std::max(blocks.size(), free_block_count) - free_block_count);
+  partial_flight_time_ = context_.get_time() + (charged_count * min_interval_per_block);
+}
+
+void KeySender::on_acknowledgement(const FlightBlock& block) {
+  Flight& flight = flights_.at(block.flight_id);
+  unacknowledged_bytes_ -= block.records.bytes.size();
+  flight.unacknowledged_bytes -= block.records.bytes.size();
+  if (flight.unacknowledged_bytes == 0) {
+    buffer_bytes_ -= flight.buffer_bytes;
+    flights_.erase(block.flight_id);
   }
 }
 

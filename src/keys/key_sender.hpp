@@ -1,27 +1,27 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
 #include "keys/key_routing.hpp"
-#include "membership/failure_detector.hpp"
-#include "replication/poll_budget.hpp"
+#include "keys/key_streams.hpp"
+#include "keys/pool_requester.hpp"
+#include "membership/messages.hpp"
 #include "tasks/spawn_tracker.hpp"
 #include "tasks/workers.hpp"
 
 namespace lifeline::detail {
 
 /// Sends the key records of this node's workers to their partitions, and keeps them until they are
-/// acknowledged. A *flight* is a group of records that is routed at once, into one batch for each primary.
-/// Inserting a record twice changes nothing, so all flights start again when the routing changes.
+/// acknowledged. A *flight* is a group of records that is routed at once, into one block for each partition.
 class KeySender {
  public:
   using Ticket = SpawnTracker::Ticket;
 
-  /// `deliver_locally` gets the messages for this node, which then need no encoding.
-  KeySender(MemberContext& context, Messenger& messenger, FailureDetector& detector, Workers& workers,
-            std::function<void(KeyData)> deliver_locally);
+  KeySender(MemberContext& context, Messenger& messenger, Workers& workers,
+            KeyStreams::LocalHandler deliver_locally);
 
   void on_view();
   void poll(Report& report);
@@ -31,7 +31,7 @@ class KeySender {
   Ticket add_records(RecordBlock block);
   [[nodiscard]] std::optional<RecordBlocks> list_unacknowledged_records(Ticket after, Ticket last,
                                                                         std::size_t max_bytes) const;
-  [[nodiscard]] bool is_acknowledged(Ticket ticket) const { return ticket <= acknowledged_count_; }
+  [[nodiscard]] bool is_acknowledged(Ticket ticket) const;
 
   [[nodiscard]] bool is_empty() const { return flights_.empty() && queued_blocks_.empty(); }
 
@@ -40,42 +40,48 @@ class KeySender {
 
  private:
   struct Flight {
+    Ticket last_ticket = 0;
+    std::size_t unacknowledged_bytes = 0;
+    std::size_t buffer_bytes = 0;  ///< The memory that any of its blocks keeps allocated.
+  };
+
+  /// Jobs run in parallel, since the order of records does not matter.
+  struct RoutingJob {
+    Ticket flight_id = 0;
     RecordBlocks blocks;
-    std::size_t byte_count = 0;
-    std::size_t open_batch_count = 1;  ///< 1 until it is routed.
-    std::optional<Strand> strand;      ///< Flights are routed in parallel, since their order does not matter.
+    std::shared_ptr<const KeyRouting> routing;
+    std::optional<RoutedBlocks> result;
+    std::optional<Strand> strand;
   };
 
-  /// The unacknowledged batches for one primary. A deque keeps the addresses of its flights.
-  struct Stream {
-    SendWindow window;
-    std::deque<std::pair<KeyBatch, Flight*>> batches;
-  };
-
-  void on_key_receipt(const Sender& sender, const KeyReceipt& message);
-  void restart_flights();
+  [[nodiscard]] Ticket get_first_queued_ticket() const {
+    return collected_count_ - queued_blocks_.size() + 1;
+  }
+  void discard_records();
   bool is_flight_due();
   void start_flight();
-  void add_batches(Flight& flight, std::map<NodeId, KeyBatch> batches);
-  void poll_stream(NodeId primary, Stream& stream);
+  void start_routing(Ticket flight_id, RecordBlocks blocks);
+  void finish_routing(RoutingJob& job);
+  void on_acknowledgement(const FlightBlock& block);
 
   MemberContext& context_;
-  Messenger& messenger_;
-  FailureDetector& detector_;
+  const FlowControl& flow_control_;
   Workers& workers_;
-  std::function<void(KeyData)> deliver_locally_;
-  KeyStreamId stream_id_;
-  std::shared_ptr<const KeyRouting> routing_;  ///< Null until a flight of this stream id needs it.
-  std::deque<Flight> flights_;
+  KeyStreams streams_;
+  PoolRequester pool_requester_{context_};
+  std::uint64_t phase_index_ = 0;
+  std::size_t partition_count_ = 0;
+  std::shared_ptr<const KeyRouting> routing_;  ///< Null until a flight needs it after the latest split.
+  std::map<Ticket, Flight> flights_;           ///< The id of a flight is its first ticket.
+  std::list<RoutingJob> routing_jobs_;
   std::deque<RecordBlock> queued_blocks_;  ///< They follow the blocks of `flights_`.
-  std::map<NodeId, Stream> streams_;
-  PollBudget budget_;
   Ticket collected_count_ = 0;
-  Ticket acknowledged_count_ = 0;
   std::size_t queued_bytes_ = 0;
-  std::size_t unacknowledged_bytes_ = 0;
+  std::size_t unacknowledged_bytes_ = 0;  ///< Including `queued_bytes_`.
+  std::size_t buffer_bytes_ = 0;          ///< Of all flights.
   std::size_t full_flight_bytes_ = 0;
   std::size_t window_bytes_ = 1;
+  Time last_flight_time_{};
   Time partial_flight_time_{};  ///< The earliest start of a flight that is not full.
   bool is_paused_ = false;
 };

@@ -18,13 +18,13 @@ constexpr std::size_t max_local_outbox_size = 48;
 
 }  // namespace
 
-KeyService::KeyService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                       Replication& replication, Workers& workers)
+KeyService::KeyService(MemberContext& context, Messenger& messenger, Replication& replication,
+                       Workers& workers)
     : context_(context),
       messenger_(messenger),
       replication_(replication),
       workers_(workers),
-      sender_(context, messenger, detector, workers,
+      sender_(context, messenger, workers,
               [this](KeyData data) { receive_batches(context_.get_self(), std::move(data)); }) {
   messenger.register_handler(this, &KeyService::on_key_data);
 }
@@ -35,14 +35,14 @@ void KeyService::on_view() {
   has_unavailable_partition_ = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
     return shard.kind == ShardKind::keys && shard.replicas.empty();
   });
-  if (std::exchange(stream_id_, get_key_stream_id(view)) != stream_id_) {
-    streams_.clear();
-  }
-  std::erase_if(streams_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(servers_, [&](const auto& entry) { return !entry.second.is_current(view); });
+  for (auto& [id, server] : servers_) {
+    server.remove_departed_senders(view);
+  }
   for (Primary* primary : replication_.get_primaries(ShardKind::keys)) {
-    servers_.try_emplace(primary->get_config().id, context_, *primary,
-                         [this](const BatchProgress& batch) { senders_with_commits_.insert(batch.sender); });
+    servers_.try_emplace(primary->get_config().id, context_, *primary, [this](const MessageProgress& batch) {
+      senders_due_receipts_.insert(batch.sender);
+    });
   }
 }
 
@@ -53,9 +53,8 @@ void KeyService::on_key_data(const Sender& sender, KeyData data) {
 void KeyService::receive_batches(NodeId sender, KeyData data) {
   // R43: the waves may already have passed over the rollback of a member that has lost its task shard.
   const Member* member = context_.get_view().find_member(sender);
-  if (data.stream != stream_id_ || member == nullptr || member->task_shard == ShardId::none) {
-    context_.trace_branch(data.stream != stream_id_ ? "outdated_key_batch_refused"
-                                                    : "rolled_back_key_batch_refused");
+  if (member == nullptr || member->task_shard == ShardId::none) {
+    context_.trace_branch("rolled_back_key_batch_refused");
     return;
   }
   std::size_t open_bytes = 0;
@@ -66,25 +65,17 @@ void KeyService::receive_batches(NodeId sender, KeyData data) {
     context_.trace_branch("key_batch_dropped");
     return;  // The sender's next probe finds the gap.
   }
-  Stream& stream = streams_[sender];
-  const std::uint64_t received_count = stream.committed_count + stream.open_batches.size();
-  StreamReceipt receipt =
-      receive_items(data.position, data.batches, received_count, [&](const KeyBatch& batch) {
-        const auto progress = stream.open_batches.emplace_back(std::make_shared<BatchProgress>(
-            BatchProgress{.sender = sender, .open_block_count = batch.parts.size()}));
-        std::size_t offset = 0;
-        for (const BatchPart& part : batch.parts) {
-          const auto server = servers_.find(part.partition);
-          check_invariant(server != servers_.end(), "equal stream ids imply equal primaries");
-          check_invariant(part.size <= batch.records.size() - offset,
-                          "the parts of a batch lie inside its records");
-          server->second.add_block({part.format, batch.records.make_slice(offset, part.size)}, progress);
-          offset += part.size;
-        }
-      });
-  if (receipt.received == received_count) {
-    receipt.received = stream.committed_count;
-    messenger_.send(sender, KeyReceipt{.stream = stream_id_, .receipt = receipt});
+  const auto progress = std::make_shared<MessageProgress>(MessageProgress{.sender = sender});
+  for (KeyBatch& batch : data.batches) {
+    if (const auto server = servers_.find(batch.stream.partition);
+        server != servers_.end() && server->second.get_stream_id() == batch.stream) {
+      server->second.receive_batch(std::move(batch), progress);
+    } else {
+      context_.trace_branch("outdated_key_batch_refused");
+    }
+  }
+  if (progress->open_block_count == 0) {
+    senders_due_receipts_.insert(sender);
   }
 }
 
@@ -101,18 +92,15 @@ void KeyService::poll(Report& report) {
 }
 
 void KeyService::send_receipts() {
-  for (const NodeId sender : std::exchange(senders_with_commits_, {})) {
-    const auto entry = streams_.find(sender);
-    if (entry == streams_.end()) {
-      continue;
+  for (const NodeId sender : std::exchange(senders_due_receipts_, {})) {
+    KeyReceipt message;
+    for (auto& [id, server] : servers_) {
+      if (const std::optional<KeyStreamReceipt> receipt = server.take_receipt(sender)) {
+        message.receipts.push_back(*receipt);
+      }
     }
-    auto& [committed_count, open_batches] = entry->second;
-    const std::uint64_t previous_count = committed_count;
-    for (; !open_batches.empty() && open_batches.front()->open_block_count == 0; open_batches.pop_front()) {
-      ++committed_count;
-    }
-    if (committed_count > previous_count) {
-      messenger_.send(sender, KeyReceipt{.stream = stream_id_, .receipt = {.received = committed_count}});
+    if (!message.receipts.empty()) {
+      messenger_.send(sender, message);
     }
   }
 }

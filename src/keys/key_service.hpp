@@ -13,8 +13,7 @@ namespace lifeline::detail {
 /// acknowledges batches, and releases pending tasks as the workers need them.
 class KeyService final : public SpawnTracker {
  public:
-  KeyService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-             Replication& replication, Workers& workers);
+  KeyService(MemberContext& context, Messenger& messenger, Replication& replication, Workers& workers);
 
   void on_view();
   void poll(Report& report);
@@ -32,12 +31,6 @@ class KeyService final : public SpawnTracker {
   [[nodiscard]] bool is_backlogged() const { return sender_.is_backlogged(); }
 
  private:
-  /// The batches of one sender.
-  struct Stream {
-    std::uint64_t committed_count = 0;
-    std::deque<std::shared_ptr<BatchProgress>> open_batches;  ///< Those that follow the committed ones.
-  };
-
   void on_key_data(const Sender& sender, KeyData data);
   void receive_batches(NodeId sender, KeyData data);
   void send_receipts();
@@ -48,10 +41,10 @@ class KeyService final : public SpawnTracker {
   Replication& replication_;
   const Workers& workers_;
   KeySender sender_;
-  KeyStreamId stream_id_;
   std::map<ShardId, PartitionServer> servers_;
-  std::map<NodeId, Stream> streams_;
-  std::set<NodeId> senders_with_commits_;
+  /// One receipt answers a whole message. If one of its partitions stalls, the answer to a probe counts the
+  /// others.
+  std::set<NodeId> senders_due_receipts_;
   bool has_unavailable_partition_ = false;
   ShardId last_released_partition_ = ShardId::none;
 };

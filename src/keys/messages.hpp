@@ -7,42 +7,48 @@
 
 namespace lifeline::detail {
 
-/// R43: a batch or a receipt is valid only while its recipient has the same id. Two views with equal ids have
-/// the same phase, partitions and primaries.
+/// A *stream* is the sequence of blocks from one node to one partition. R43: a batch or a receipt is valid
+/// only while its recipient has the same id for that partition.
 struct KeyStreamId {
+  ShardId partition = ShardId::none;
+  std::uint32_t range_depth = 0;
+  Epoch term = 0;
   std::uint64_t phase_index = 0;
-  Epoch routing_epoch = 0;  ///< The latest term of a partition.
 
   friend bool operator==(const KeyStreamId&, const KeyStreamId&) = default;
 };
 
-/// Consecutive records of a batch.
-struct BatchPart {
-  ShardId partition = ShardId::none;
-  RecordFormat format = RecordFormat::words;
-  std::uint64_t size = 0;
-};
+inline KeyStreamId get_key_stream_id(const View& view, ShardId partition) {
+  const ShardConfig& config = view.get_shard(partition);
+  return {.partition = partition,
+          .range_depth = config.range.depth,
+          .term = config.term,
+          .phase_index = view.phase.index};
+}
 
-/// The records of one flight for the partitions of one node.
 struct KeyBatch {
-  std::vector<BatchPart> parts;
-  SharedBytes records;  ///< Last, so that no later field makes the encoder reallocate the message.
+  KeyStreamId stream;
+  StreamPosition position;
+  RecordBlocks blocks;  ///< Empty in a probe.
 };
 
+/// The batches for the partitions of one primary.
 struct KeyData {
   static constexpr MessageType type = MessageType::key_data;
   static constexpr Lane lane = Lane::data;
-  KeyStreamId stream;
-  StreamPosition position;
-  std::vector<KeyBatch> batches;  ///< Empty in a probe.
+  std::vector<KeyBatch> batches;
 };
 
-/// R41: it counts a batch once the winners of all its keys are committed, whoever has sent them.
+/// R41: it counts a block once the winners of all its keys are committed, whoever has sent them.
+struct KeyStreamReceipt {
+  KeyStreamId stream;
+  StreamReceipt receipt;
+};
+
 struct KeyReceipt {
   static constexpr MessageType type = MessageType::key_receipt;
   static constexpr Lane lane = Lane::control;
-  KeyStreamId stream;
-  StreamReceipt receipt;
+  std::vector<KeyStreamReceipt> receipts;
 };
 
 }  // namespace lifeline::detail

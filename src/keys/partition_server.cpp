@@ -16,10 +16,7 @@ PartitionServer::PartitionServer(MemberContext& context, Primary& primary, Commi
     : context_(context),
       primary_(primary),
       on_commit_(std::move(on_commit)),
-      id_(primary.get_config().id),
-      term_(primary.get_config().term),
-      range_(context.get_view().get_shard(id_).range),
-      phase_index_(context.get_view().phase.index),
+      stream_id_(get_key_stream_id(context.get_view(), primary.get_config().id)),
       strand_(context.get_environment().get_executor()) {}
 
 PartitionServer::~PartitionServer() {
@@ -29,13 +26,32 @@ PartitionServer::~PartitionServer() {
 }
 
 bool PartitionServer::is_current(const View& view) const {
-  const ShardConfig& config = view.get_shard(id_);
-  return config.term == term_ && config.range == range_ && view.phase.index == phase_index_;
+  return get_key_stream_id(view, stream_id_.partition) == stream_id_;
 }
 
-void PartitionServer::add_block(RecordBlock block, std::shared_ptr<BatchProgress> batch) {
-  open_bytes_ += block.bytes.size();
-  queued_blocks_.emplace_back(std::move(block), std::move(batch));
+void PartitionServer::receive_batch(KeyBatch batch, const std::shared_ptr<MessageProgress>& progress) {
+  Stream& stream = streams_[progress->sender];
+  const StreamReceipt receipt =
+      receive_items(batch.position, batch.blocks, stream.received_count, [&](RecordBlock block) {
+        ++progress->open_block_count;
+        open_bytes_ += block.bytes.size();
+        queued_blocks_.emplace_back(std::move(block), progress);
+      });
+  stream.is_receipt_due |= std::exchange(stream.received_count, receipt.received) == receipt.received;
+  stream.receipt.attempt = receipt.attempt;
+  stream.receipt.has_gap = receipt.has_gap;
+}
+
+std::optional<KeyStreamReceipt> PartitionServer::take_receipt(NodeId sender) {
+  const auto entry = streams_.find(sender);
+  if (entry == streams_.end() || !std::exchange(entry->second.is_receipt_due, false)) {
+    return std::nullopt;
+  }
+  return KeyStreamReceipt{.stream = stream_id_, .receipt = entry->second.receipt};
+}
+
+void PartitionServer::remove_departed_senders(const View& view) {
+  std::erase_if(streams_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
 }
 
 // R46: the winners that are found after a seal are dropped with this server, and their senders repeat them.
@@ -72,7 +88,7 @@ void PartitionServer::restore_index() {
   if (machine.get_content_bytes() == 0) {
     return;
   }
-  if (machine.get_summary().phase_index != phase_index_) {
+  if (machine.get_summary().phase_index != stream_id_.phase_index) {
     return submit_command({});  // Frees the keys of the earlier phase.
   }
   context_.trace_branch("key_index_restored");
@@ -128,7 +144,11 @@ void PartitionServer::process_commits() {
     if (entry.insertion) {
       --open_insertion_count_;
       open_bytes_ -= entry.insertion->byte_count;
-      for (const std::shared_ptr<BatchProgress>& batch : entry.insertion->batches) {
+      for (const std::shared_ptr<MessageProgress>& batch : entry.insertion->batches) {
+        if (const auto stream = streams_.find(batch->sender); stream != streams_.end()) {
+          ++stream->second.receipt.received;
+          stream->second.is_receipt_due = true;
+        }
         if (--batch->open_block_count == 0) {
           on_commit_(*batch);
         }
@@ -155,16 +175,16 @@ std::size_t PartitionServer::release_tasks(ShardId target, std::size_t max_chunk
     size += blocks[chunk_count++].bytes.size();
   }
   // The origins of the workers' chunks are random, and that of a root chunk is 0.
-  submit_command(
-      {.release = TaskRelease{
-           .target = target, .chunk_origin = std::uint64_t{to_number(id_)} + 1, .block_count = chunk_count}});
+  submit_command({.release = TaskRelease{.target = target,
+                                         .chunk_origin = std::uint64_t{to_number(stream_id_.partition)} + 1,
+                                         .block_count = chunk_count}});
   open_entries_.push_back({.index = primary_.get_replica().get_last_index(), .chunk_count = chunk_count});
   uncommitted_chunk_count_ += chunk_count;
   return chunk_count;
 }
 
 void PartitionServer::submit_command(KeyCommand command) {
-  command.phase_index = phase_index_;
+  command.phase_index = stream_id_.phase_index;
   Bytes bytes;
   std::size_t max_size = sizeof(KeyCommand);
   for (const RecordBlock& block : command.winners) {

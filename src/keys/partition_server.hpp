@@ -1,16 +1,18 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "keys/key_index.hpp"
 #include "keys/key_machine.hpp"
+#include "keys/messages.hpp"
 #include "replication/primary.hpp"
 
 namespace lifeline::detail {
 
-/// Counts the blocks of one received batch that are not committed yet.
-struct BatchProgress {
+/// Counts the blocks of one received message that are not committed yet.
+struct MessageProgress {
   NodeId sender = NodeId::none;
   std::size_t open_block_count = 0;
 };
@@ -20,10 +22,10 @@ struct BatchProgress {
 /// and a duplicate counts as committed only after its winner (R41).
 class PartitionServer {
  public:
-  using CommitHandler = std::function<void(const BatchProgress&)>;
+  using CommitHandler = std::function<void(const MessageProgress&)>;
 
-  /// `primary` must outlive all calls but that of the destructor. `on_commit` is called for each batch whose
-  /// last block has committed in this partition.
+  /// `primary` must outlive all calls but that of the destructor. `on_commit` is called for each message
+  /// whose last block has committed in this partition.
   PartitionServer(MemberContext& context, Primary& primary, CommitHandler on_commit);
   ~PartitionServer();
   PartitionServer(const PartitionServer&) = delete;
@@ -31,7 +33,15 @@ class PartitionServer {
 
   [[nodiscard]] bool is_current(const View& view) const;
 
-  void add_block(RecordBlock block, std::shared_ptr<BatchProgress> batch);
+  [[nodiscard]] const KeyStreamId& get_stream_id() const { return stream_id_; }
+
+  /// Queues the blocks of `batch` that continue its stream, and counts them in `progress`.
+  void receive_batch(KeyBatch batch, const std::shared_ptr<MessageProgress>& progress);
+
+  /// Returns a receipt if the stream of `sender` has had a commit, a gap or a repetition since the last one.
+  std::optional<KeyStreamReceipt> take_receipt(NodeId sender);
+
+  void remove_departed_senders(const View& view);
   void poll();
 
   /// Whether a task is pending, and fewer than `max_outbox_size` releases are unacknowledged.
@@ -49,9 +59,15 @@ class PartitionServer {
   [[nodiscard]] bool is_idle() const;
 
  private:
+  struct Stream {
+    std::uint64_t received_count = 0;
+    StreamReceipt receipt;  ///< Counts the committed blocks.
+    bool is_receipt_due = false;
+  };
+
   struct Insertion {
     RecordBlocks blocks;  ///< Replaced by the winners.
-    std::vector<std::shared_ptr<BatchProgress>> batches;
+    std::vector<std::shared_ptr<MessageProgress>> batches;
     std::size_t byte_count = 0;
   };
 
@@ -72,13 +88,11 @@ class PartitionServer {
   MemberContext& context_;
   Primary& primary_;
   CommitHandler on_commit_;
-  ShardId id_;
-  Epoch term_;
-  HashRange range_;
-  std::uint64_t phase_index_;
+  KeyStreamId stream_id_;
+  std::map<NodeId, Stream> streams_;
   std::shared_ptr<KeyIndex> index_;  ///< Null until the primary serves. Only the strand uses it, unless idle.
   Strand strand_;
-  std::deque<std::pair<RecordBlock, std::shared_ptr<BatchProgress>>> queued_blocks_;
+  std::deque<std::pair<RecordBlock, std::shared_ptr<MessageProgress>>> queued_blocks_;
   std::size_t open_insertion_count_ = 0;    ///< Started and not committed.
   std::size_t posted_insertion_count_ = 0;  ///< Of those, not yet appended.
   std::deque<OpenEntry> open_entries_;

@@ -346,6 +346,7 @@ class ProgramCommands {
       local_node_count = machine_.get_local_index(launcher_.node_count - 1) + 1;
     }
     set_default_worker_count(command, local_node_count);
+    node_.job.initial_node_count = launcher_.node_count;
     launcher_.node_count_option = get_runtime_name(command, "--nodes");
     launcher_.node = node_;
     launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});

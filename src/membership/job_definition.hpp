@@ -28,6 +28,7 @@ struct JobSettings {
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
   /// With more members, reports travel up the tree instead of directly to the coordinator.
   std::uint32_t max_direct_reporter_count = 32;
+  std::uint32_t initial_node_count = 0;         ///< 0 unless one launcher starts all the first nodes.
   KeyVersion key_version = latest_key_version;  ///< That of the snapshot from which the run starts.
 
   // The timeouts of failure detection. A silence of `lease` is an accusation.

@@ -7,6 +7,7 @@
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
 #include "wire/environment.hpp"
+#include "wire/message.hpp"
 
 namespace lifeline::detail {
 
@@ -36,6 +37,14 @@ class MemberContext {
   [[nodiscard]] const View& get_view() const { return *view_; }
   [[nodiscard]] const ViewPointer& get_view_pointer() const { return view_; }
   void set_view(ViewPointer view) { view_ = std::move(view); }
+
+  [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const {
+    return {.type = type,
+            .run_id = view_->run_id,
+            .sender = self_,
+            .recipient = recipient,
+            .epoch = view_->epoch};
+  }
 
   /// The time of the event that is being handled.
   [[nodiscard]] Time get_time() const { return now_; }

@@ -53,6 +53,9 @@ void Membership::on_message(const Address& source, BytesView message) {
   if (header.type != MessageType::rejection) {
     detector_.record_epoch(sender.id, sender.epoch);
   }
+  if (header.sender != NodeId::none && messenger_.get_flow_control().on_header(source, header)) {
+    detector_.record_round_trip(sender.id);
+  }
   if (header.epoch <= context_.get_view().epoch || is_independent_of_view(header.type)) {
     messenger_.dispatch_message(header.type, sender, Decoder(body));
   } else {
@@ -125,6 +128,12 @@ void Membership::deliver_queued_messages() {
 }
 
 void Membership::poll(Report report) {
+  FlowControl& flow_control = messenger_.get_flow_control();
+  flow_control.poll();
+  // R4: a link with pending traffic is watched, so that it is reported if it stays broken.
+  for (const NodeId node : flow_control.get_probed_nodes()) {
+    detector_.watch_link(node);
+  }
   detector_.poll();
   if (context_.get_view().has_ended()) {
     return;
@@ -224,6 +233,7 @@ void Membership::on_install(const View& previous, NodeId source) {
 }
 
 Neighborhood Membership::update_layers() {
+  messenger_.get_flow_control().on_view();
   consensus_.on_view();
   coordinator_.on_view();
   Neighborhood neighborhood = on_view_();

@@ -64,13 +64,4 @@ std::optional<SplicedBytes> Messenger::take_local_message() {
   return message;
 }
 
-MessageHeader Messenger::make_header(MessageType type, NodeId recipient) const {
-  const View& view = context_.get_view();
-  return {.type = type,
-          .run_id = view.run_id,
-          .sender = context_.get_self(),
-          .recipient = recipient,
-          .epoch = view.epoch};
-}
-
 }  // namespace lifeline::detail

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "lifeline/detail/codec.hpp"
+#include "membership/flow_control.hpp"
 #include "membership/member_context.hpp"
 #include "wire/message.hpp"
 
@@ -18,20 +19,11 @@ struct Sender {
   const Address& address;
 };
 
-/// Sends `message` with the type and lane that it declares. One with a large value takes the data lane, where
-/// it delays no heartbeat.
+/// Sends `message` with the type and lane that it declares, without flow control.
 template <typename Message>
 void send_message(Environment& environment, const Address& address, MessageHeader header,
                   const Message& message) {
-  header.type = Message::type;
-  Bytes bytes;
-  Splices splices;
-  Encoder(bytes, &splices).write(std::tie(header, message));
-  if (splices.empty()) {
-    environment.send(address, std::move(bytes), Message::lane);
-  } else {
-    environment.send_spliced(address, std::move(bytes), splices, Lane::data);
-  }
+  transmit_message(environment, address, encode_message(header, message));
 }
 
 /// Returns the decoded value, or nothing if `input` is malformed.
@@ -67,7 +59,7 @@ class Messenger {
   template <typename Message>
   void send(NodeId recipient, const Message& message) {
     if (recipient == context_.get_self()) {
-      local_messages_.push_back(encode_spliced(make_header(Message::type, recipient), message));
+      local_messages_.push_back(encode_spliced(context_.make_header(Message::type, recipient), message));
     } else if (const Member* member = context_.get_view().find_member(recipient)) {
       reply(Sender{.id = recipient, .address = member->process.address}, message);
     }
@@ -93,11 +85,14 @@ class Messenger {
   /// Returns the send time of the latest echo that `node` has returned, or Time::min().
   [[nodiscard]] Time get_echoed_time(NodeId node) const;
 
-  /// Sends to another process, whether or not the view contains it.
+  /// Sends to another process, whether or not the view contains it. Returns as FlowControl::send_message().
   template <typename Message>
-  void reply(const Sender& sender, const Message& message) {
-    send_message(context_.get_environment(), sender.address, make_header(Message::type, sender.id), message);
+  std::uint64_t reply(const Sender& sender, const Message& message) {
+    return flow_control_.send_message(
+        sender.address, encode_message(context_.make_header(Message::type, sender.id), message));
   }
+
+  [[nodiscard]] FlowControl& get_flow_control() { return flow_control_; }
 
   /// Calls `(target->*handler)(sender, message)` for each received message of that type.
   template <typename Target, typename Message>
@@ -130,9 +125,9 @@ class Messenger {
 
   void on_echo_request(const Sender& sender, EchoRequest request);
   void on_echo_reply(const Sender& sender, const EchoReply& reply);
-  [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const;
 
   MemberContext& context_;
+  FlowControl flow_control_{context_};
   std::unordered_map<MessageType, std::function<bool(const Sender&, const Decoder&)>> handlers_;
   std::deque<SplicedBytes> local_messages_;
   std::unordered_map<NodeId, Time> echoed_times_;

@@ -63,7 +63,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
           dependencies.snapshot_store != nullptr ? &dependencies.snapshot_store->get_client_log() : nullptr,
           [this] { return snapshots_.get_marker().permits_reply(); }),
       flusher_(context_, replication_, objects_),
-      keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),
+      keys_(context_, messenger_, replication_, workers_),
       tasks_(context_, messenger_, replication_, replicas, workers_, solutions_, objects_, phase_values_,
              keys_),
       thief_(context_, messenger_, workers_),

@@ -158,9 +158,7 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
     }
     send_payloads(target, window, std::move(payloads));
   }
-  if (window.is_probe_due(context_)) {
-    // R4: a link with pending traffic is watched, so that it is reported if it stays broken.
-    detector_.watch_node(target.get_primary());
+  if (window.is_commit_probe_due(context_, messenger_.get_flow_control(), target.get_primary())) {
     send_payloads(target, window, {});
   }
 }

@@ -3,7 +3,6 @@
 #include <map>
 #include <vector>
 
-#include "membership/failure_detector.hpp"
 #include "replication/primary.hpp"
 
 namespace lifeline::detail {
@@ -12,8 +11,8 @@ namespace lifeline::detail {
 /// current primary, and acknowledges received payloads once they are committed.
 class ChannelEndpoint {
  public:
-  ChannelEndpoint(MemberContext& context, Messenger& messenger, FailureDetector& detector, Primary& primary)
-      : context_(context), messenger_(messenger), detector_(detector), primary_(primary) {}
+  ChannelEndpoint(MemberContext& context, Messenger& messenger, Primary& primary)
+      : context_(context), messenger_(messenger), primary_(primary) {}
 
   void on_data(NodeId sender, ChannelData data);
   void on_reply(const ChannelReply& reply);
@@ -38,7 +37,6 @@ class ChannelEndpoint {
 
   MemberContext& context_;
   Messenger& messenger_;
-  FailureDetector& detector_;
   Primary& primary_;
   std::map<ShardId, Route> routes_;  ///< For the targets whose outbox is not empty.
   std::vector<std::pair<NodeId, ChannelData>> early_data_;

@@ -28,21 +28,29 @@ void CopySender::read_piece() {
 
 void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count,
                       PollBudget& budget) {
-  // The window opens gradually. The next notice of a reclaim may cancel this copy (R52), and a more urgent
-  // one would queue behind its pieces.
-  const std::size_t window_bytes =
-      std::min(window_piece_count * piece_bytes, piece_bytes + (acknowledged_byte_count_ / 4));
-  while (capture_ && pieces_.size() < window_piece_count && byte_count_ < window_bytes &&
-         !budget.is_exhausted(context) && context.retry_unless_ready(capture_->is_ready())) {
+  // Few pieces wait in FlowControl: the next notice of a reclaim may cancel this copy (R52), and log entries
+  // queue behind them.
+  const auto has_capacity = [&] {
+    return pieces_.empty() ||
+           (pieces_.size() < window_piece_count && byte_count_ < window_piece_count * piece_bytes &&
+            messenger.get_flow_control().has_capacity(learner_.node));
+  };
+  send_unsent_pieces(context, messenger);
+  while (capture_ && has_capacity() && !budget.is_exhausted(context) &&
+         context.retry_unless_ready(capture_->is_ready())) {
     const std::size_t previous_byte_count = byte_count_;
     read_piece();
     budget.add_bytes(byte_count_ - previous_byte_count);
+    send_unsent_pieces(context, messenger);
   }
+  if (window_.is_probe_due(context, messenger.get_flow_control(), learner_.node)) {
+    send_pieces(context, messenger, {});
+  }
+}
+
+void CopySender::send_unsent_pieces(MemberContext& context, Messenger& messenger) {
   while (window_.get_sent() - window_.get_acknowledged() < pieces_.size()) {
     send_pieces(context, messenger, {pieces_[window_.get_sent() - window_.get_acknowledged()]});
-  }
-  if (window_.is_probe_due(context)) {
-    send_pieces(context, messenger, {});
   }
 }
 
@@ -63,7 +71,6 @@ std::size_t CopySender::on_receipt(const MemberContext& context, const StreamRec
     pieces_.pop_front();
   }
   byte_count_ -= acknowledged_bytes;
-  acknowledged_byte_count_ += acknowledged_bytes;
   return acknowledged_bytes;
 }
 

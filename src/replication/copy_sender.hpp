@@ -24,6 +24,7 @@ class CopySender {
 
  private:
   void read_piece();
+  void send_unsent_pieces(MemberContext& context, Messenger& messenger);
   void send_pieces(MemberContext& context, Messenger& messenger, std::vector<CapturePiece> pieces);
 
   ShardTerm target_;
@@ -33,7 +34,6 @@ class CopySender {
   std::shared_ptr<const HeldCapture> held_capture_;
   std::deque<CapturePiece> pieces_;  ///< Read and not acknowledged.
   std::size_t byte_count_ = 0;       ///< Of `pieces_`.
-  std::size_t acknowledged_byte_count_ = 0;
   SendWindow window_;
 };
 

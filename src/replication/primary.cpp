@@ -285,7 +285,7 @@ void Primary::send_entries(NodeId node, Follower& follower) {
          replica_.count_bytes_between(window.get_acknowledged(), window.get_sent()) < window_bytes) {
     send_append(node, follower, replica_.get_entries_after(window.get_sent(), piece_bytes));
   }
-  if (window.is_probe_due(context_)) {
+  if (window.is_probe_due(context_, messenger_.get_flow_control(), node)) {
     send_append(node, follower, {});
   }
 }

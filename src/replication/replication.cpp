@@ -11,7 +11,7 @@ constexpr std::size_t copy_window_piece_count = 16;
 
 Replication::HostedShard::HostedShard(Replication& layer, const ShardConfig& config)
     : primary(layer.context_, layer.messenger_, *layer.replicas_.at(config.id), config),
-      channels(layer.context_, layer.messenger_, layer.detector_, primary) {}
+      channels(layer.context_, layer.messenger_, primary) {}
 
 Replication::Replication(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                          ReplicaStore& replicas, MachineFactory make_machine)

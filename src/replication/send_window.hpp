@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "membership/member_context.hpp"
+#include "membership/flow_control.hpp"
 
 namespace lifeline::detail {
 
@@ -39,38 +39,26 @@ class SendWindow {
   [[nodiscard]] std::uint64_t get_acknowledged() const { return acknowledged_; }
   [[nodiscard]] std::uint64_t get_sent() const { return sent_; }
 
-  /// Returns the position of a message with the next `item_count` items.
-  StreamPosition record_send(MemberContext& context, std::size_t item_count) {
-    const StreamPosition position{.previous = sent_, .attempt = attempt_};
-    if (sent_ == acknowledged_ || item_count == 0) {
-      probe_time_ = context.schedule_after(context.get_settings().get_retry_interval());
-    }
-    sent_ += item_count;
-    return position;
-  }
+  /// Returns the position of a message with the next `item_count` items. A probe has none.
+  StreamPosition record_send(MemberContext& context, std::size_t item_count);
 
-  void record_receipt(const MemberContext& context, const StreamReceipt& receipt) {
-    if (receipt.received > acknowledged_) {
-      acknowledged_ = receipt.received;
-      sent_ = std::max(sent_, acknowledged_);
-      probe_time_ = context.get_time() + context.get_settings().get_retry_interval();
-    }
-    if (receipt.has_gap && receipt.attempt == attempt_) {
-      sent_ = acknowledged_;
-      ++attempt_;
-    }
-  }
+  void record_receipt(const MemberContext& context, const StreamReceipt& receipt);
 
-  /// Whether a message without items must be sent now.
-  bool is_probe_due(MemberContext& context) const {
-    return sent_ > acknowledged_ && context.is_due(probe_time_);
-  }
+  /// Whether a probe must be sent now to the peer, which FlowControl knows as `node` and `address`.
+  bool is_probe_due(MemberContext& context, const FlowControl& flow_control, NodeId node,
+                    const Address& address = {}) const;
+
+  /// The same for a stream whose receipts wait for a commit. A node can have one to each shard, so the
+  /// timeout doubles with each probe, and grows with the load of this node.
+  bool is_commit_probe_due(MemberContext& context, const FlowControl& flow_control, NodeId node) const;
 
  private:
   std::uint64_t acknowledged_;
   std::uint64_t sent_;
   std::uint64_t attempt_ = 0;
-  Time probe_time_{};
+  std::uint32_t probe_count_ = 0;  ///< Since `acknowledged_` has last advanced.
+  Time timeout_start_time_{};
+  Time last_send_time_{};
 };
 
 }  // namespace lifeline::detail

@@ -172,6 +172,16 @@ void order_copies(View& view, std::size_t replica_count, bool may_change_primari
   }
 }
 
+std::set<NodeId> find_handover_senders(const View& view) {
+  std::set<NodeId> nodes;
+  for (const ShardConfig& shard : view.shards) {
+    if (has_large_copy(shard) && count_staying_replicas(view, shard) < shard.replicas.size()) {
+      nodes.insert(shard.get_primary());
+    }
+  }
+  return nodes;
+}
+
 std::set<NodeId> find_rescue_nodes(const View& view) {
   std::set<NodeId> nodes;
   for (const ShardConfig& shard : view.shards) {

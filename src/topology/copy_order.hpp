@@ -25,4 +25,7 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
 /// the result is false.
 bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive);
 
+/// Returns the members that send a large copy for which a leaver waits.
+std::set<NodeId> find_handover_senders(const View& view);
+
 }  // namespace lifeline::detail

@@ -18,6 +18,11 @@ void ValueService::on_request(const Address& source, const ValueRequest& request
       uploads_.try_emplace(key, Upload{.id = request.id, .window = SendWindow(request.receipt.received)})
           .first->second;
   upload.window.record_receipt(context_, request.receipt);
+  // After a gap, no earlier piece is in transit.
+  for (; upload.flow_sequences.size() > upload.window.get_sent() - upload.window.get_acknowledged();
+       upload.flow_sequences.pop_front()) {
+    messenger_.get_flow_control().record_receipt(source, upload.flow_sequences.front());
+  }
   upload.expiry_time = context_.get_time() + (2 * context_.get_settings().lease);
   if (request.is_probe) {
     const std::shared_ptr<ValueBuffer> buffer = values_.store->find_buffer(request.id);
@@ -26,8 +31,23 @@ void ValueService::on_request(const Address& source, const ValueRequest& request
   }
 }
 
+void ValueService::remove_expired_uploads() {
+  for (auto entry = uploads_.begin(); entry != uploads_.end();) {
+    if (!context_.is_due(entry->second.expiry_time)) {
+      ++entry;
+      continue;
+    }
+    const Address recipient = entry->first.first;
+    entry = uploads_.erase(entry);
+    if (const auto other = uploads_.lower_bound({recipient, 0});
+        other == uploads_.end() || other->first.first != recipient) {
+      messenger_.get_flow_control().close_link(recipient);
+    }
+  }
+}
+
 void ValueService::poll() {
-  std::erase_if(uploads_, [this](const auto& entry) { return context_.is_due(entry.second.expiry_time); });
+  remove_expired_uploads();
   const auto is_in_transit = [](const auto& entry) {
     return entry.second.window.get_acknowledged() * value_piece_size < entry.second.id.size;
   };
@@ -45,7 +65,7 @@ void ValueService::poll() {
       send_pieces(key.first, upload,
                   {buffer->get_prefix().substr(window.get_sent() * value_piece_size, value_piece_size)});
     }
-    if (window.is_probe_due(context_)) {
+    if (window.is_probe_due(context_, messenger_.get_flow_control(), NodeId::none, key.first)) {
       send_pieces(key.first, upload, {});
     }
   }
@@ -53,8 +73,13 @@ void ValueService::poll() {
 
 void ValueService::send_pieces(const Address& recipient, Upload& upload, std::vector<BytesView> pieces) {
   const StreamPosition position = upload.window.record_send(context_, pieces.size());
-  messenger_.reply(Sender{.address = recipient},
-                   ValuePieces{.id = upload.id, .position = position, .pieces = std::move(pieces)});
+  const bool is_probe = pieces.empty();
+  const std::uint64_t sequence =
+      messenger_.reply(Sender{.address = recipient},
+                       ValuePieces{.id = upload.id, .position = position, .pieces = std::move(pieces)});
+  if (!is_probe) {
+    upload.flow_sequences.push_back(sequence);
+  }
 }
 
 bool ValueService::is_uploading() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <utility>
 #include <vector>
@@ -51,12 +52,14 @@ class ValueService {
   struct Upload {
     ValueId id;
     SendWindow window;
+    std::deque<std::uint64_t> flow_sequences;  ///< Of the last pieces that `window` has sent.
     Time expiry_time{};
   };
 
   /// The recipient and its download's nonce.
   using UploadKey = std::pair<Address, std::uint64_t>;
 
+  void remove_expired_uploads();
   void send_pieces(const Address& recipient, Upload& upload, std::vector<BytesView> pieces);
 
   MemberContext& context_;

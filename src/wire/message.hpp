@@ -25,6 +25,9 @@ enum class MessageType : std::uint8_t {
   probe_request,
   probe_reply,
   join_values,
+  // flow control
+  flow_acknowledgement = 26,
+  flow_probe,
   // the speed of members
   echo_request = 28,
   echo_reply,
@@ -91,6 +94,8 @@ struct MessageHeader {
   NodeId sender = NodeId::none;     ///< `none` from a process that is not a member.
   NodeId recipient = NodeId::none;  ///< `none` for whichever process listens at the address.
   Epoch epoch = 0;
+  std::uint64_t flow_sequence = 0;  ///< Unless it is 0, the recipient acknowledges it. See FlowControl.
+  std::uint64_t flow_acknowledgement = 0;  ///< The highest `flow_sequence` received from the recipient, or 0.
 };
 
 }  // namespace lifeline::detail

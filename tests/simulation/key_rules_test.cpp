@@ -3,6 +3,7 @@
 
 #include "core/check.hpp"
 #include "keys/key_routing.hpp"
+#include "keys/messages.hpp"
 #include "lifeline/detail/record_buffer.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
@@ -20,6 +21,7 @@ class KeyRules : public Scenario {
     workload.phase_task_counts.assign(round_count, 100);
     workload.key_count = key_count;
     workload.tasks_per_key = 5 * ProcessSpec().worker_count * (round_duration / 1ms) / key_count;
+    get_settings().job.initial_node_count = 5;
     start_nodes(5);
   }
 
@@ -37,30 +39,28 @@ class KeyRules : public Scenario {
     return keys;
   }
 
-  /// Returns the keys of the batches among `packets` that a receipt among them counts.
+  /// Returns the keys of the blocks among `packets` that a receipt among them counts.
   static std::set<std::uint64_t> list_acknowledged_keys(const std::vector<Packet>& packets) {
-    std::map<std::pair<EndpointIndex, EndpointIndex>, std::uint64_t> acknowledged_counts;
+    std::map<std::pair<EndpointIndex, ShardId>, std::uint64_t> acknowledged_counts;
     for (const Packet& packet : packets) {
-      if (const std::optional<KeyReceipt> message = read_message<KeyReceipt>(packet)) {
-        acknowledged_counts[{packet.destination, packet.source}] = message->receipt.received;
+      for (const auto& [stream, receipt] : read_message<KeyReceipt>(packet).value_or(KeyReceipt{}).receipts) {
+        acknowledged_counts[{packet.destination, stream.partition}] = receipt.received;
       }
     }
     std::set<std::uint64_t> keys;
-    for (const Packet& packet : packets) {
-      const std::optional<KeyData> data = read_message<KeyData>(packet);
-      if (!data || data->batches.empty() ||
-          data->position.previous >= acknowledged_counts[{packet.source, packet.destination}]) {
-        continue;
+    const auto add_key = [&](const KeyRecord& record, BytesView /*encoding*/) {
+      if (!record.cost) {  // A dominated record does not count as its key.
+        keys.insert(Decoder(record.key).read<std::uint64_t>());
       }
-      std::size_t offset = 0;
-      for (const BatchPart& part : data->batches.front().parts) {
-        visit_records(part.format, data->batches.front().records.get_view().substr(offset, part.size),
-                      [&](const KeyRecord& record, BytesView /*encoding*/) {
-                        if (!record.cost) {  // A dominated record does not count as its key.
-                          keys.insert(Decoder(record.key).read<std::uint64_t>());
-                        }
-                      });
-        offset += part.size;
+    };
+    for (const Packet& packet : packets) {
+      for (const KeyBatch& batch : read_message<KeyData>(packet).value_or(KeyData{}).batches) {
+        std::uint64_t number = batch.position.previous;
+        for (const RecordBlock& block : batch.blocks) {
+          if (++number <= acknowledged_counts[{packet.source, batch.stream.partition}]) {
+            visit_records(block.format, block.bytes.get_view(), add_key);
+          }
+        }
       }
     }
     return keys;
@@ -187,11 +187,67 @@ TEST_P(KeyRules, R43ABatchOfAMemberWithoutATaskShardIsRefused) {
   get_cluster().run_for(1s);
   // No task spawns key 0 without a cost, so this record would win, and its tasks would run twice.
   const RecordBlock block{RecordFormat::words, SharedBytes(encode(std::uint64_t{0}))};
-  const auto [primary, batch] = *KeyRouting(get_view()).route_blocks({block}).begin();
-  inject_message(sender, get_cluster().get_process(primary),
-                 KeyData{.stream = get_key_stream_id(get_view()), .batches = {batch}});
+  const ShardId partition = KeyRouting(get_view()).route_blocks({block}).front().first;
+  const NodeId primary = get_config(partition).get_primary();
+  inject_message(
+      sender, get_cluster().get_process(primary),
+      KeyData{.batches = {{.stream = get_key_stream_id(get_view(), partition), .blocks = {block}}}});
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_branch("rolled_back_key_batch_refused"), primary == sender.get_id() ? 0 : 1);
+}
+
+TEST_P(KeyRules, R43ANewPrimaryRepeatsOnlyTheBlocksOfItsPartitions) {
+  get_settings().workload.key_fanout = 20;
+  start_closure(20s);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::key_receipt; }, 1500ms);
+  using SentBlock = std::tuple<EndpointIndex, ShardId, Epoch, std::uint64_t>;
+  const auto send_counts = std::make_shared<std::map<SentBlock, int>>();
+  get_cluster().get_network().add_interceptor([send_counts](const Packet& packet) {
+    for (const KeyBatch& batch : read_message<KeyData>(packet).value_or(KeyData{}).batches) {
+      if (!batch.blocks.empty()) {
+        ++(*send_counts)[{packet.source, batch.stream.partition, batch.stream.term, batch.position.previous}];
+      }
+    }
+  });
+  get_cluster().run_for(1s);
+  get_faults().crash_processes({&get_other_node()}, CloseMode::reset);
+  wait_for_branch("key_block_repeated");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_THAT(*send_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST_P(KeyRules, ASilentNodeDelaysOnlyTheKeysOfItsPartitions) {
+  get_settings().workload.key_fanout = 20;
+  start_closure(10s);
+  Process& silent_node = get_other_node();
+  get_faults().pause_processes({&silent_node}, 1500ms);
+  get_cluster().run_for(900ms);
+  const auto has_keys_for_another_node = [&](const Packet& packet) {
+    const std::optional<KeyData> data = read_message<KeyData>(packet);
+    return data && packet.destination != silent_node.get_endpoint() && !data->batches.front().blocks.empty();
+  };
+  wait_for_packet(has_keys_for_another_node, 500ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, PartitionsAreCreatedOnceTheStartingNodesHaveJoined) {
+  Workload& workload = get_settings().workload;
+  workload.phase_task_counts = {1};
+  workload.key_count = key_count;
+  workload.tasks_per_key = 200;
+  start_nodes(1, {.worker_count = 0});
+  for (int count = 0; count < 8; ++count) {
+    get_cluster().start_process();
+    get_cluster().run_for(100ms);
+  }
+  const auto count_partitions = [this] {
+    return std::ranges::count(get_view().shards, ShardKind::keys, &ShardConfig::kind);
+  };
+  wait_until([&] { return count_partitions() > 0; });
+  EXPECT_EQ(count_partitions(), 4 * 9);
+  EXPECT_EQ(get_view().voters.size(), 7U);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_branch("shard_split"), 0);
 }
 
 // The only wave of a later round visits most nodes before the root task has spawned its key.

@@ -77,8 +77,7 @@ class NewPrimary : public RecordingMember {
   ShardConfig config_{.id = own_shard, .term = 2, .replicas = {NodeId{1}, NodeId{2}, NodeId{3}}};
   Replica replica_{std::make_unique<ForwardingMachine>()};
   Primary primary_{get_context(), get_messenger(), replica_, config_};
-  FailureDetector detector_{get_context(), get_messenger()};
-  ChannelEndpoint endpoint_{get_context(), get_messenger(), detector_, primary_};
+  ChannelEndpoint endpoint_{get_context(), get_messenger(), primary_};
 };
 
 TEST_F(NewPrimary, ServesOnlyAfterItHasAdoptedTheLongestLog) {

@@ -1,0 +1,179 @@
+#include "keys/key_streams.hpp"
+
+#include "topology/copy_order.hpp"
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// A message ends with the block that reaches this size.
+constexpr std::size_t message_bytes = std::size_t{64} << 10U;
+constexpr Duration saturated_delivery_time = std::chrono::milliseconds(125);
+
+}  // namespace
+
+KeyStreams::KeyStreams(MemberContext& context, Messenger& messenger, LocalHandler deliver_locally,
+                       AcknowledgementHandler on_acknowledgement)
+    : context_(context),
+      messenger_(messenger),
+      deliver_locally_(std::move(deliver_locally)),
+      on_acknowledgement_(std::move(on_acknowledgement)) {
+  messenger.register_handler(this, &KeyStreams::on_key_receipt);
+}
+
+std::vector<FlightBlock> KeyStreams::on_view() {
+  handover_senders_ = find_handover_senders(context_.get_view());
+  yields_to_handover_ &= !handover_senders_.empty();
+  std::vector<Stream> outdated_streams;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    if (entry->second.id == get_key_stream_id(context_.get_view(), entry->first)) {
+      ++entry;
+    } else {
+      outdated_streams.push_back(std::move(streams_.extract(entry++).mapped()));
+    }
+  }
+  unsent_partitions_.clear();
+  for (const auto& [partition, stream] : streams_) {
+    schedule_stream(stream);
+  }
+  std::vector<FlightBlock> split_blocks;
+  for (Stream& stream : outdated_streams) {
+    const bool has_split =
+        context_.get_view().get_shard(stream.id.partition).range.depth != stream.id.range_depth;
+    for (FlightBlock& block : stream.blocks) {
+      context_.trace_branch(has_split ? "key_block_rerouted" : "key_block_repeated");
+      if (has_split) {
+        split_blocks.push_back(std::move(block));
+      } else {
+        add_block(stream.id.partition, std::move(block));
+      }
+    }
+  }
+  return split_blocks;
+}
+
+void KeyStreams::add_block(ShardId partition, FlightBlock block) {
+  const auto [entry, is_new] = streams_.try_emplace(partition);
+  Stream& stream = entry->second;
+  if (is_new) {
+    stream.id = get_key_stream_id(context_.get_view(), partition);
+    stream.primary = context_.get_view().get_shard(partition).get_primary();
+  }
+  stream.blocks.push_back(std::move(block));
+  schedule_stream(stream);
+}
+
+void KeyStreams::schedule_stream(const Stream& stream) {
+  if (stream.primary != NodeId::none && stream.count_sent_blocks() < stream.blocks.size()) {
+    unsent_partitions_[stream.primary].insert(stream.id.partition);
+  }
+}
+
+void KeyStreams::copy_blocks() {
+  for (auto& [partition, stream] : streams_) {
+    for (FlightBlock& block : stream.blocks) {
+      block.records.bytes = SharedBytes(Bytes(block.records.bytes.get_view()));
+    }
+  }
+}
+
+void KeyStreams::clear() {
+  streams_.clear();
+  unsent_partitions_.clear();
+}
+
+// R53: on saturated links, keys would take the capacity that a leaver's copies need within its notice.
+bool KeyStreams::may_send(NodeId primary) const {
+  if (yields_to_handover_ &&
+      (handover_senders_.contains(primary) || handover_senders_.contains(context_.get_self()))) {
+    context_.trace_branch("keys_yield_to_handover");
+    return false;
+  }
+  return messenger_.get_flow_control().has_capacity(primary);
+}
+
+void KeyStreams::poll() {
+  yields_to_handover_ |= !handover_senders_.empty() &&
+                         messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
+  for (auto entry = unsent_partitions_.begin();
+       entry != unsent_partitions_.end() && !budget_.is_exhausted(context_);) {
+    if (!may_send(entry->first)) {
+      ++entry;
+      continue;
+    }
+    send_blocks(entry->first);
+    entry = entry->second.empty() ? unsent_partitions_.erase(entry) : entry;
+  }
+  if (context_.is_due(probe_check_time_)) {
+    send_probes();
+    probe_check_time_ = context_.schedule_after(context_.get_settings().get_retry_interval() / 4);
+  }
+}
+
+void KeyStreams::send_blocks(NodeId primary) {
+  std::set<ShardId>& partitions = unsent_partitions_.at(primary);
+  KeyData data;
+  std::size_t byte_count = 0;
+  while (!partitions.empty() && byte_count < message_bytes) {
+    Stream& stream = streams_.at(*partitions.begin());
+    RecordBlocks blocks;
+    std::size_t index = stream.count_sent_blocks();
+    for (; index < stream.blocks.size() && byte_count < message_bytes; ++index) {
+      byte_count += blocks.emplace_back(stream.blocks[index].records).bytes.size();
+    }
+    if (index == stream.blocks.size()) {
+      partitions.erase(partitions.begin());
+    }
+    if (!blocks.empty()) {
+      const StreamPosition position = stream.window.record_send(context_, blocks.size());
+      data.batches.push_back({.stream = stream.id, .position = position, .blocks = std::move(blocks)});
+    }
+  }
+  budget_.add_bytes(primary == context_.get_self() ? 0 : byte_count);
+  send_data(primary, std::move(data));
+}
+
+void KeyStreams::send_probes() {
+  std::map<NodeId, KeyData> probes;
+  for (auto& [partition, stream] : streams_) {
+    if (stream.window.is_commit_probe_due(context_, messenger_.get_flow_control(), stream.primary)) {
+      probes[stream.primary].batches.push_back(
+          {.stream = stream.id, .position = stream.window.record_send(context_, 0)});
+    }
+  }
+  for (auto& [primary, data] : probes) {
+    send_data(primary, std::move(data));
+  }
+}
+
+void KeyStreams::send_data(NodeId primary, KeyData data) {
+  if (primary == context_.get_self()) {
+    deliver_locally_(std::move(data));
+  } else {
+    messenger_.send(primary, data);
+  }
+}
+
+void KeyStreams::on_key_receipt(const Sender& /*sender*/, const KeyReceipt& message) {
+  for (const auto& [id, receipt] : message.receipts) {
+    if (const auto entry = streams_.find(id.partition); entry != streams_.end() && entry->second.id == id) {
+      record_receipt(entry->second, receipt);
+    } else {
+      context_.trace_branch("outdated_key_receipt_ignored");
+    }
+  }
+}
+
+void KeyStreams::record_receipt(Stream& stream, const StreamReceipt& receipt) {
+  const std::uint64_t previous_count = stream.window.get_acknowledged();
+  check_invariant(receipt.received <= previous_count + stream.blocks.size(),
+                  "a receipt counts only sent blocks");
+  stream.window.record_receipt(context_, receipt);
+  const auto end =
+      stream.blocks.begin() + static_cast<std::ptrdiff_t>(stream.window.get_acknowledged() - previous_count);
+  std::for_each(stream.blocks.begin(), end, std::ref(on_acknowledgement_));
+  stream.blocks.erase(stream.blocks.begin(), end);
+  schedule_stream(stream);
+}
+
+}  // namespace lifeline::detail

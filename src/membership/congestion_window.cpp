@@ -1,0 +1,52 @@
+#include "membership/congestion_window.hpp"
+
+#include <algorithm>
+
+namespace lifeline::detail {
+namespace {
+
+// journal/flow-control.md has the measurements behind the constants.
+constexpr double min_size = 128 << 10U;
+constexpr double initial_size = 128 << 10U;
+constexpr double max_size = 64 << 20U;
+/// Lost bursts occupy the window until their timeout, also after an outage has inflated the round trips.
+constexpr Duration max_timeout = std::chrono::milliseconds(400);
+constexpr Duration target_delay = std::chrono::milliseconds(30);
+
+}  // namespace
+
+CongestionWindow::CongestionWindow() : size_(std::max(initial_size, min_size)) {}
+
+void CongestionWindow::add_sample(const Sample& sample) {
+  // The limit keeps one peer that resumes from a pause from raising the timeout for all.
+  mean_round_trip_ += (std::min(sample.round_trip, get_timeout()) - mean_round_trip_) / 8;
+  if (sample.min_round_trip == Duration::max()) {
+    return;
+  }
+  const double delay_ratio = to_seconds(sample.round_trip - sample.min_round_trip) / to_seconds(target_delay);
+  const double error = std::clamp(1 - delay_ratio, -1.0, 1.0);
+  if (error < 0 || sample.is_window_limited) {
+    // The shares of one round trip's samples add up to 1.
+    const double share = static_cast<double>(sample.acknowledged_cost) /
+                         std::max(static_cast<double>(sample.total_cost), min_size);
+    // So it doubles while there is no queue, and halves from twice the target on.
+    const double change = error > 0 ? error * error : error / 2;
+    size_ = std::clamp(size_ * (1 + (change * share)), min_size, max_size);
+  }
+}
+
+Duration CongestionWindow::adapt_pacing_interval(Duration interval, const Sample& sample,
+                                                 std::size_t sender_count) const {
+  if (const Duration delay = sample.round_trip - sample.min_round_trip;
+      delay > (2 * target_delay) + mean_round_trip_) {
+    return std::clamp(std::max(2 * interval, delay / 4), target_delay,
+                      target_delay * static_cast<Duration::rep>(sender_count));
+  }
+  return interval > target_delay ? interval / 2 : Duration{};
+}
+
+Duration CongestionWindow::get_timeout() const {
+  return std::min((2 * target_delay) + (3 * mean_round_trip_), max_timeout);
+}
+
+}  // namespace lifeline::detail

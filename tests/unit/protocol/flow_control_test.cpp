@@ -1,0 +1,178 @@
+// The bound on a node's bulk traffic, and the probes of its streams.
+#include "membership/flow_control.hpp"
+
+#include "keys/messages.hpp"
+#include "recording_member.hpp"
+#include "replication/messages.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t message_size = std::size_t{64} << 10U;
+constexpr std::array peers{NodeId{2}, NodeId{3}, NodeId{4}};
+
+class BulkTraffic : public RecordingMember {
+ protected:
+  FlowControl& get_flow_control() { return get_messenger().get_flow_control(); }
+
+  void send_keys(NodeId peer, std::size_t message_count, std::size_t size = message_size) {
+    const KeyData data{.batches = {{.blocks = {{RecordFormat::words, SharedBytes(Bytes(size, '\0'))}}}}};
+    for (std::size_t index = 0; index < message_count; ++index) {
+      get_messenger().send(peer, data);
+    }
+  }
+
+  void poll_after(Duration duration) {
+    advance_time(duration);
+    get_flow_control().poll();
+  }
+
+  /// Returns the number of key messages that `peer` has got since the previous call.
+  std::size_t receive_keys(NodeId peer) {
+    const std::size_t count = take_messages<KeyData>(peer).size();
+    received_counts_[peer] += count;
+    return count;
+  }
+
+  void acknowledge_keys(NodeId peer) {
+    get_flow_control().on_header({}, {.sender = peer, .flow_acknowledgement = received_counts_[peer]});
+  }
+
+  /// Keeps a backlog for all peers behind a link that needs `time_per_message`, for 30 round trips. Returns
+  /// the messages in transit in the last one.
+  std::size_t run_round_trips(Duration latency, Duration time_per_message, std::size_t backlog = 20) {
+    std::size_t count = 0;
+    for (const NodeId peer : peers) {
+      send_keys(peer, backlog);
+    }
+    for (int round = 0; round < 30; ++round) {
+      count = 0;
+      for (const NodeId peer : peers) {
+        const std::size_t peer_count = receive_keys(peer);
+        send_keys(peer, peer_count);
+        count += peer_count;
+      }
+      advance_time(latency + (time_per_message * static_cast<int>(count)));
+      std::ranges::for_each(peers, [this](NodeId peer) { acknowledge_keys(peer); });
+      get_flow_control().poll();
+    }
+    return count;
+  }
+
+ private:
+  std::map<NodeId, std::uint64_t> received_counts_;
+};
+
+TEST_F(BulkTraffic, AllPeersShareOneWindowThatControlMessagesBypass) {
+  send_keys(peers[0], 10);
+  get_messenger().send(peers[1], Append{});
+  get_messenger().send(peers[1], AppendReply{});
+  EXPECT_EQ(receive_keys(peers[0]), 2U);
+  EXPECT_TRUE(take_messages<Append>(peers[1]).empty());
+  EXPECT_EQ(take_messages<AppendReply>(peers[1]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, SmallMessagesCountAsPacketsAndThenShareOne) {
+  for (int count = 0; count < 100; ++count) {
+    send_keys(peers[0], 1, 8);
+    advance_time(10us);
+  }
+  const std::size_t first_count = receive_keys(peers[0]);
+  EXPECT_LE(first_count, 16U);
+  acknowledge_keys(peers[0]);
+  get_flow_control().poll();
+  EXPECT_EQ(receive_keys(peers[0]), 100 - first_count);
+}
+
+TEST_F(BulkTraffic, WindowKeepsTheQueueOfASlowLinkShort) {
+  EXPECT_LE(run_round_trips(1ms, 5ms), 12U);
+}
+
+TEST_F(BulkTraffic, WindowDoesNotLimitAFastLinkWithALongLatency) {
+  EXPECT_GE(run_round_trips(50ms, 10us), 60U);
+}
+
+TEST_F(BulkTraffic, LogEntriesDoNotWaitForTheKeysOfOtherPeers) {
+  send_keys(peers[0], 50);
+  get_messenger().send(peers[1], Append{});
+  for (int round = 0; round < 3; ++round) {
+    receive_keys(peers[0]);
+    acknowledge_keys(peers[0]);
+    poll_after(1ms);
+  }
+  EXPECT_EQ(take_messages<Append>(peers[1]).size(), 1U);
+  EXPECT_FALSE(get_flow_control().has_capacity(peers[0]));
+}
+
+TEST_F(BulkTraffic, SilentPeerDelaysOnlyItsOwnMessages) {
+  send_keys(peers[0], 10);
+  send_keys(peers[1], 1);
+  receive_keys(peers[0]);
+  poll_after(70ms);
+  EXPECT_EQ(receive_keys(peers[0]), 0U);
+  EXPECT_EQ(receive_keys(peers[1]), 1U);
+}
+
+TEST_F(BulkTraffic, KeysForAHotSpotArePaced) {
+  for (const Duration round_trip : {1ms, 400ms}) {
+    send_keys(peers[0], 1, 8);
+    receive_keys(peers[0]);
+    advance_time(round_trip);
+    acknowledge_keys(peers[0]);
+  }
+  send_keys(peers[0], 1, 8);
+  send_keys(peers[1], 1, 8);
+  EXPECT_EQ(receive_keys(peers[0]), 0U);
+  EXPECT_EQ(receive_keys(peers[1]), 1U);
+  poll_after(200ms);
+  EXPECT_EQ(receive_keys(peers[0]), 1U);
+}
+
+TEST_F(BulkTraffic, LatePeerGetsOneProbeWithBackoffForAllItsStreams) {
+  change_view([](View& view) {
+    for (std::uint32_t number = 5; number <= 64; ++number) {
+      view.members.push_back({.id = NodeId{number}});
+    }
+  });
+  SendWindow stream;
+  stream.record_send(get_context(), 1);
+  send_keys(peers[0], 1);
+  for (int count = 0; count < 400; ++count) {
+    poll_after(10ms);
+    ASSERT_FALSE(stream.is_probe_due(get_context(), get_flow_control(), peers[0]));
+  }
+  const std::size_t probe_count = take_messages<FlowProbe>(peers[0]).size();
+  EXPECT_GE(probe_count, 4U);
+  EXPECT_LE(probe_count, 7U);
+  EXPECT_EQ(get_flow_control().get_probed_nodes(), std::vector{peers[0]});
+  receive_keys(peers[0]);
+  acknowledge_keys(peers[0]);
+  EXPECT_TRUE(stream.is_probe_due(get_context(), get_flow_control(), peers[0]));
+}
+
+TEST_F(BulkTraffic, AcknowledgementNeedsAMessageOnlyIfNoReplyCarriesIt) {
+  for (const NodeId peer : {peers[0], peers[1]}) {
+    get_flow_control().on_header({}, {.sender = peer, .flow_sequence = 1});
+  }
+  get_messenger().send(peers[0], AppendReply{});
+  poll_after(10ms);
+  EXPECT_TRUE(take_messages<FlowAcknowledgement>(peers[0]).empty());
+  EXPECT_EQ(take_messages<FlowAcknowledgement>(peers[1]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, DepartureOfAPeerFreesItsShareOfTheWindow) {
+  send_keys(peers[2], 10);
+  send_keys(peers[0], 1);
+  change_view([](View& view) {
+    view.members.pop_back();
+    view.last_node_id = peers[2];
+  });
+  get_flow_control().on_view();
+  get_flow_control().poll();
+  EXPECT_EQ(receive_keys(peers[0]), 1U);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
