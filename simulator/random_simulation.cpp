@@ -235,6 +235,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   if (options.has_keys || (seed % key_seed_period == 0 && workload.padding_size == 0)) {
     draw_closure(random, workload);
   }
+  workload.has_bounds = seed % 3 == 1 && workload.key_count == 0;
   const bool has_solutions = seed % solution_seed_period == 0;
   workload.solution_period =
       has_solutions ? 1 + (workload.get_all_tasks().get_size() / max_solution_count) : 0;

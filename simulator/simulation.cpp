@@ -28,6 +28,9 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
     cluster_.add_observer(
         object_checker_.emplace(cluster_, faults_.get_budget(), std::move(options.clients)));
   }
+  if (cluster_.get_settings().workload.has_bounds) {
+    cluster_.add_observer(bound_checker_);
+  }
   cluster_.add_observer(faults_);
   if (!cluster_.get_settings().tree) {
     directory.set_snapshot_handler(

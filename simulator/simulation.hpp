@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checkers/bound_checker.hpp"
 #include "checkers/liveness_checker.hpp"
 #include "checkers/loss_checker.hpp"
 #include "checkers/membership_checker.hpp"
@@ -63,6 +64,7 @@ class Simulation {
   FaultInjector faults_;
   MembershipChecker membership_checker_;
   ShardChecker shard_checker_;
+  BoundChecker bound_checker_{cluster_};
   std::optional<LivenessChecker> liveness_checker_;
   std::optional<LossChecker> loss_checker_;
 };

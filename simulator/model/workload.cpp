@@ -52,6 +52,31 @@ class SumAccumulator final : public ResultAccumulator {
   TaskSum sum_;
 };
 
+/// Reports the least pending task as the bound, and the number of completed tasks as the value.
+class ModelReporter final : public ProgressReporter {
+ public:
+  explicit ModelReporter(Workload workload) : workload_(std::move(workload)) {}
+
+  [[nodiscard]] Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView /*incumbent*/,
+                                      std::size_t /*max_size*/) const override {
+    TaskSum sum;
+    for (const SharedBytes& result : results) {
+      sum += decode_task_sum(result.get_view());
+    }
+    return encode(sum);
+  }
+
+  [[nodiscard]] SearchProgress report_progress(const Phase& phase, BytesView result,
+                                               ProgressBounds bounds) const override {
+    const TaskRange range = workload_.get_phase_range(phase.index);
+    return {.bound = std::clamp(bounds.pending_bound, BoundRank{range.begin}, BoundRank{range.end}),
+            .value = std::to_string(range.begin + decode_task_sum(result).count)};
+  }
+
+ private:
+  Workload workload_;
+};
+
 }  // namespace
 
 TaskSum compute_task_sum(TaskRange range) {
@@ -81,7 +106,8 @@ TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
 }
 
 Bytes Workload::encode_chunk(TaskRange range) const {
-  return add_padding(encode(ChunkKind::bag, range));
+  return add_padding(
+      encode(has_bounds ? ChunkKind::bounded_bag : ChunkKind::bag, range));  // `begin` is the bound.
 }
 
 Duration Workload::get_duration(TaskRange range) const {
@@ -111,6 +137,7 @@ std::string Workload::get_expected_result() const {
 void ModelApplication::load_problem(BytesView problem) {
   const auto workload = decode<Workload>(problem);
   phase_task_counts_ = workload.phase_task_counts;
+  reporter_ = workload.has_bounds ? std::make_shared<ModelReporter>(workload) : nullptr;
   has_keys_ = workload.key_count > 0;
   padding_size_ = workload.padding_size;
   input_padding_size_ = workload.input_padding_size;

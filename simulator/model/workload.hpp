@@ -50,6 +50,8 @@ struct Workload {
   std::uint32_t group_size = 1;
   /// A chunk has its first task as its priority, and each requested publication releases chunks.
   bool is_ordered = false;
+  /// The value of a task is its index, and a lower one is better. See BoundChecker. Excludes keys.
+  bool has_bounds = false;
   bool uses_objects = false;  ///< See ModelObjects.
   /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
   std::size_t padding_size = 0;
@@ -117,12 +119,16 @@ class ModelApplication final : public Application {
   [[nodiscard]] bool has_single_task(std::uint64_t phase_index) const override {
     return phase_task_counts_.at(phase_index) == 1 && !has_keys_;
   }
+  [[nodiscard]] std::shared_ptr<const ProgressReporter> find_progress_reporter() const override {
+    return reporter_;
+  }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
                                                                  const SharedBytes& result) const override;
 
  private:
   std::vector<std::uint64_t> phase_task_counts_;
+  std::shared_ptr<const ProgressReporter> reporter_;
   bool has_keys_ = false;
   std::size_t padding_size_ = 0;
   std::size_t input_padding_size_ = 0;

@@ -2,6 +2,7 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
+#include "client/search_status.hpp"
 #include "os/system.hpp"
 #include "storage/run_liveness.hpp"
 
@@ -90,6 +91,7 @@ ResultDocument store_end(JobClient& client, const JobDirectory& directory, const
 
 ExitCode cancel_job(const JobOptions& job) {
   JobClient client(job.get_existing_location());
+  wait_for_stored_incumbent(job.get_existing_location());
   JobEnd end = stop_members(client, job);
   if (job.location.directory) {
     end = store_end(client, *job.location.directory, end);

@@ -20,6 +20,7 @@ using Style = ChartSeries::Style;
 
 constexpr double nanoseconds_per_second = 1e9;
 constexpr double min_charted_task_age_s = 1;
+constexpr double max_charted_objective = 1e300;  ///< The axis must not overflow.
 constexpr std::size_t max_result_text_size = 4000;
 
 constexpr const char* page_head = R"(<!DOCTYPE html>
@@ -109,6 +110,9 @@ class ReportPage {
     if (data_.timeline.empty()) {
       page += "<p>The job recorded no samples.</p>\n";
     } else {
+      if (!incumbent_.points.empty() || !proven_bound_.points.empty()) {
+        page += format_time_chart("Objective value", {incumbent_, proven_bound_}, duration_s_);
+      }
       page += format_time_chart("Nodes", {nodes_}, duration_s_);
       page += format_time_chart("Workers", {busy_workers_, workers_}, duration_s_);
       page += format_time_chart("Membership changes", {joins_, leaves_, crashes_}, duration_s_);
@@ -140,6 +144,12 @@ class ReportPage {
       leaves_.points.push_back(
           {time_s, static_cast<double>(previous.get_leave_count()) - sample.get_leave_count()});
       crashes_.points.push_back({time_s, static_cast<double>(previous.crash_count) - sample.crash_count});
+      for (const auto& [series, value] :
+           {std::pair(&incumbent_, sample.incumbent_value), {&proven_bound_, sample.proven_bound}}) {
+        if (value && std::abs(*value) <= max_charted_objective) {
+          series->points.push_back({time_s, *value});
+        }
+      }
       previous = sample;
     }
     add_task_rate(samples);
@@ -249,6 +259,8 @@ class ReportPage {
   std::uint64_t start_unix_time_ns_ = 0;
   double duration_s_ = 0;
   unsigned run_count_ = 0;
+  ChartSeries incumbent_{.name = "incumbent", .color = "#0072b2", .style = Style::objective};
+  ChartSeries proven_bound_{.name = "proven bound", .color = "#e69f00", .style = Style::objective};
   ChartSeries nodes_{.name = "nodes", .color = "#0072b2", .style = Style::area};
   ChartSeries workers_{.name = "granted", .color = "#0072b2"};
   ChartSeries busy_workers_{.name = "busy", .color = "#009e73", .style = Style::area};

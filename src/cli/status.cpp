@@ -8,6 +8,7 @@
 #include "cli/subcommands.hpp"
 #include "client/directory_status.hpp"
 #include "client/job_status.hpp"
+#include "client/search_status.hpp"
 #include "os/console.hpp"
 
 namespace lifeline::detail {
@@ -39,7 +40,8 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
   if (!status.run) {
     return format_status_table(status, 0);  // Below the last screen.
   }
-  const int summary_row_count = 13 + static_cast<int>(status.invocation.input_files.size());
+  const int summary_row_count =
+      13 + (status.search_report ? 2 : 0) + static_cast<int>(status.invocation.input_files.size());
   // Overwriting the screen does not flicker, unlike clearing it. Long lines are clipped instead of wrapped.
   std::string screen = "\x1b[H\x1b[?7l\x1b[K";
   for (const char letter :
@@ -60,6 +62,9 @@ ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
     if (const std::optional<JobDescription> description =
             directory && status.invocation.program.empty() ? directory->read_description() : std::nullopt) {
       status.invocation = description->fingerprints.invocation;
+    }
+    if (directory) {
+      add_stored_progress(status, *directory);
     }
     print_output(format_status(status, options));
     if (!options.is_watching || status.state != RunState::running) {

@@ -31,10 +31,22 @@ double round_up_step(double minimum) {
   return 10 * power;
 }
 
+/// Fits the margin.
+std::string format_objective_label(double value) {
+  const std::string text = fmt::format("{:g}", value);
+  return text.size() <= 7
+             ? text
+             : fmt::format(R"(<tspan textLength="46" lengthAdjust="spacingAndGlyphs">{}</tspan>)", text);
+}
+
 class TimeChart {
  public:
   TimeChart(std::vector<ChartSeries> series, double duration_s)
       : series_(std::move(series)), duration_s_(std::max(duration_s, 0.001)) {
+    if (is_objective_) {
+      min_value_ = HUGE_VAL;
+      max_value_ = -HUGE_VAL;
+    }
     for (ChartSeries& current : series_) {
       if (current.style == ChartSeries::Style::bars) {
         sum_bars(current.points);
@@ -46,9 +58,12 @@ class TimeChart {
       }
     }
     stack_heights_.clear();
-    value_step_ = std::max(round_up_step((max_value_ - min_value_) / 5), 1.0);
+    // A label has six significant digits.
+    const double min_step = is_objective_ ? 1e-5 * std::max(-min_value_, max_value_) : 1;
+    value_step_ =
+        round_up_step(std::max((max_value_ - min_value_) / 5, std::isnormal(min_step) ? min_step : 1));
     min_value_ = std::floor(min_value_ / value_step_) * value_step_;
-    max_value_ = std::ceil(max_value_ / value_step_) * value_step_;
+    max_value_ = std::max(std::ceil(max_value_ / value_step_) * value_step_, min_value_ + value_step_);
   }
 
   std::string format_elements() {
@@ -84,12 +99,12 @@ class TimeChart {
 
   [[nodiscard]] std::string format_axes() const {
     std::string elements;
-    for (int index = 0; min_value_ + (index * value_step_) <= max_value_; ++index) {
+    for (int index = 0; index <= std::lround((max_value_ - min_value_) / value_step_); ++index) {
       const double value = min_value_ + (index * value_step_);
       elements += fmt::format(
           R"(<path class="grid" d="M{} {:.1f}h{}"/><text x="{}" y="{:.1f}" text-anchor="end">{}</text>)",
           plot_left, get_y(value), plot_width, plot_left - 8, get_y(value) + 4,
-          format_quantity(std::abs(value)));
+          is_objective_ ? format_objective_label(value) : format_quantity(std::abs(value)));
     }
     constexpr std::array<std::pair<double, const char*>, 4> units{
         {{86400, "d"}, {3600, "h"}, {60, "min"}, {1, "s"}}};
@@ -106,6 +121,13 @@ class TimeChart {
 
   [[nodiscard]] std::string format_steps(const ChartSeries& series) const {
     std::string path = fmt::format("M{} {:.1f}", plot_left, get_y(0));
+    if (is_objective_) {
+      if (series.points.empty()) {
+        return {};
+      }
+      path = fmt::format("M{:.1f} {:.1f}", get_x(series.points.front().time_s),
+                         get_y(series.points.front().value));
+    }
     for (const auto& [time_s, value] : series.points) {
       path += fmt::format("H{:.1f}V{:.1f}", get_x(time_s), get_y(value));
     }
@@ -131,6 +153,7 @@ class TimeChart {
   }
 
   std::vector<ChartSeries> series_;
+  bool is_objective_ = series_.front().style == ChartSeries::Style::objective;
   double duration_s_;
   double min_value_ = 0;
   double max_value_ = 1;

@@ -12,8 +12,9 @@ std::string escape_html(std::string_view text);
 
 struct ChartSeries {
   enum class Style : std::uint8_t {
-    line,  ///< Each value holds until the next point.
-    area,  ///< Like `line`, and filled.
+    line,       ///< Each value holds until the next point.
+    objective,  ///< Like `line`, from the first point on. The axis is signed, and need not include 0.
+    area,       ///< Like `line`, and filled.
     bars,  ///< Values that are close in time are summed. The bars of a chart with the same sign are stacked.
   };
 

@@ -7,6 +7,7 @@ lifeline_add_layer(client
     job_status.cpp
     object_connection.cpp
     progress_estimator.cpp
+    search_status.cpp
     snapshot_health.cpp
     status_format.cpp
   DEPENDS lifeline_storage)

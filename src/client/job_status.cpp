@@ -43,6 +43,16 @@ std::string_view MemberStatus::get_state_name() const {
   return node ? "active" : "unreachable";
 }
 
+void JobStatus::add_search_report(const std::optional<ProgressReport>& report) {
+  if (report && (!search_report || report->get_version() > search_report->get_version())) {
+    search_report = report;
+  }
+}
+
+SearchProgress JobStatus::get_search_progress() const {
+  return search_report ? search_report->progress : SearchProgress{.value = incumbent_value.value_or("")};
+}
+
 std::uint64_t JobStatus::get_worker_count() const {
   std::uint64_t worker_count = 0;
   for (const MemberStatus& status : members) {
@@ -134,7 +144,9 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
     }
     status.members.back().node = reply->second.node;
     status.members.back().remaining_task_count = reply->second.remaining_task_count;
-    status.best_bound = status.best_bound ? status.best_bound : reply->second.node.best_bound;
+    status.incumbent_value =
+        status.incumbent_value ? status.incumbent_value : reply->second.node.incumbent_value;
+    status.add_search_report(reply->second.node.search_report);
     status.snapshot_age = std::max(status.snapshot_age, reply->second.node.snapshot_age);
     for (const auto& [shard, statistics] : reply->second.node.shard_statistics) {
       reported_shards.insert(shard);

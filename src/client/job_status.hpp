@@ -32,12 +32,19 @@ struct JobStatus {
   WorkStatistics work;  ///< Committed.
   /// Task shards whose primary did not answer. `work` holds their last known statistics, if any.
   std::size_t unreported_shard_count = 0;
-  Duration snapshot_age{};                  ///< The highest NodeStatus::snapshot_age.
-  std::optional<double> tasks_per_second;   ///< Over the latest collections.
-  std::optional<double> recent_efficiency;  ///< Likewise.
-  std::optional<std::string> best_bound;    ///< JSON text.
+  Duration snapshot_age{};                     ///< The highest NodeStatus::snapshot_age.
+  std::optional<double> tasks_per_second;      ///< Over the latest collections.
+  std::optional<double> recent_efficiency;     ///< Likewise.
+  std::optional<std::string> incumbent_value;  ///< The JSON value of the object `incumbent`.
+  std::optional<ProgressReport> search_report;
   bool estimates_progress = false;
   std::optional<ProgressEstimate> progress;
+
+  /// Keeps the later of `report` and `search_report`.
+  void add_search_report(const std::optional<ProgressReport>& report);
+
+  /// A search without a skeleton has only the value of its incumbent.
+  [[nodiscard]] SearchProgress get_search_progress() const;
 
   [[nodiscard]] std::uint64_t get_worker_count() const;
   [[nodiscard]] std::uint64_t get_busy_worker_count() const;

@@ -8,6 +8,7 @@
 #include "os/quantities.hpp"
 #include "os/system.hpp"
 #include "storage/invocation_json.hpp"
+#include "storage/progress_file.hpp"
 #include "storage/statistics_json.hpp"
 #include "topology/topology.hpp"
 
@@ -126,6 +127,18 @@ std::string describe_progress(const JobStatus& status) {
   return text;
 }
 
+/// Returns the labels and values of what is known.
+std::vector<std::pair<std::string, std::string>> describe_objective(const JobStatus& status) {
+  const SearchProgress progress = status.get_search_progress();
+  std::vector<std::pair<std::string, std::string>> items{
+      {"incumbent", progress.value},
+      {"bound", progress.proven_bound},
+      {"gap",
+       progress.gap.empty() ? "" : fmt::format("{:.3g}%", 100 * std::strtod(progress.gap.c_str(), nullptr))}};
+  std::erase_if(items, [](const auto& item) { return item.second.empty(); });
+  return items;
+}
+
 std::string format_summary(const JobStatus& status) {
   const View& view = status.run->view;
   std::string text = fmt::format("running: {}, run {}, epoch {}, {} rejected messages\n",
@@ -155,8 +168,8 @@ std::string format_summary(const JobStatus& status) {
              age_s < 1 ? "under 1 s"
                        : fmt::format("{}, on node {}", format_duration(age_s), to_number(member->member.id)));
   }
-  if (status.best_bound) {
-    add_line("best bound", *status.best_bound);
+  for (const auto& [label, value] : describe_objective(status)) {
+    add_line(label, value);
   }
   if (status.estimates_progress) {
     add_line("progress", describe_progress(status));
@@ -245,11 +258,7 @@ std::string format_status_json(const JobStatus& status) {
   for (const MemberStatus& member : status.members) {
     document["nodes"].push_back(make_member_json(member, *status.run));
   }
-  std::string text = dump_json(document);
-  if (status.best_bound) {  // It stays text, because the document would round it.
-    text.insert(text.size() - 1, R"(,"best_bound":)" + *status.best_bound);
-  }
-  return text + '\n';
+  return add_progress_members(dump_json(document), status.get_search_progress()) + '\n';
 }
 
 std::string format_progress_line(const JobStatus& status) {
@@ -260,16 +269,17 @@ std::string format_progress_line(const JobStatus& status) {
   if (status.tasks_per_second) {
     line += fmt::format(", {} tasks/s", format_quantity(*status.tasks_per_second));
   }
-  if (status.best_bound) {
-    line += fmt::format(", best bound {}", *status.best_bound);
+  for (const auto& [label, value] : describe_objective(status)) {
+    line += fmt::format(", {} {}", label, value);
   }
   return status.progress ? fmt::format("{}, {}", line, describe_progress(status)) : line;
 }
 
 std::string format_status_table(const JobStatus& status, std::size_t max_row_count) {
   if (!status.run) {
-    return fmt::format("{}{}{}{}\n{}", get_state_name(status.state), status.cause.empty() ? "" : ": ",
-                       status.cause, describe_sample(status.sample), describe_invocation(status.invocation));
+    return fmt::format("{}{}{}{}\n{}{}", get_state_name(status.state), status.cause.empty() ? "" : ": ",
+                       status.cause, describe_sample(status.sample), describe_invocation(status.invocation),
+                       format_progress_fields(status.get_search_progress()));
   }
   const View& view = status.run->view;
   std::string text = format_summary(status) + '\n';

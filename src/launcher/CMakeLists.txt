@@ -15,5 +15,6 @@ lifeline_add_layer(launcher
     result_relay.cpp
     rollback_check.cpp
     search_check.cpp
+    sequential_canceller.cpp
     thread_binding.cpp
   DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "client/job_status.hpp"
+#include "client/search_status.hpp"
 #include "launcher/child_processes.hpp"
 #include "launcher/job_monitors.hpp"
 #include "launcher/problem_options.hpp"
@@ -24,6 +25,7 @@
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
 #include "storage/failure_file.hpp"
+#include "storage/progress_file.hpp"
 #include "storage/recovery_files.hpp"
 #include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
@@ -156,7 +158,9 @@ class Launcher {
   }
 
   void handle_signals() {
-    if (get_interrupt_count() > 0 && !std::exchange(has_forwarded_interrupt_, true)) {
+    // No replacement can find a temporary directory, so its leavers need not wait for one.
+    const bool is_last_launcher = is_leave_requested() && directory_.is_temporary() && !settings_.machine;
+    if ((get_interrupt_count() > 0 || is_last_launcher) && !std::exchange(has_forwarded_interrupt_, true)) {
       children_.signal_all_children(SIGINT, "interrupt");
       stop_schedule(std::nullopt);  // A final snapshot may take any time.
     }
@@ -493,6 +497,13 @@ bool has_new_suspension(const DirectoryState& initial_state, const DirectoryStat
   return is_end_new && state.contacts && state.run_end && state.run_end->kind != RunEndKind::restarting;
 }
 
+/// Prints what an unfinished job has found: its status document, or its incumbent and bound.
+void print_progress(JobStatus status, const JobDirectory& directory, bool prints_json) {
+  add_stored_progress(status, directory);
+  print_output(prints_json ? format_status_json(status)
+                           : format_progress_fields(status.get_search_progress()));
+}
+
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
@@ -537,6 +548,9 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     const ExitCode exit_code = settings.node.is_quiet
                                    ? state.result->get_exit_code()
                                    : report_result(*state.result, settings.node.prints_json);
+    if (state.result->state == RunState::cancelled && !settings.node.is_quiet && !settings.node.prints_json) {
+      print_progress(make_final_status(*state.result), directory, false);
+    }
     if (relay) {
       relay->serve_result(*state.result);
     }
@@ -568,6 +582,14 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   print_diagnostic(fmt::format("the job is suspended{}; {}; to resume it, run:\n  {}",
                                state.run_end ? ": " + state.run_end->cause : " without a final snapshot",
                                describe_saved_work(directory), format_resume_command(settings, directory)));
+  const std::string cause =
+      has_reached_time_limit() ? time_limit_cause : state.run_end.value_or(RunEnd{}).cause;
+  try {
+    print_progress({.state = RunState::suspended, .cause = cause, .invocation = fingerprints.invocation},
+                   directory, settings.node.prints_json);
+  } catch (const std::system_error& error) {
+    print_diagnostic(error.what());  // A closed terminal has suspended the job, whose directory has the same.
+  }
   return ExitCode::suspended;
 }
 

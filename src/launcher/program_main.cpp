@@ -14,6 +14,7 @@
 #include "launcher/replay.hpp"
 #include "launcher/rollback_check.hpp"
 #include "launcher/search_check.hpp"
+#include "launcher/sequential_canceller.hpp"
 #include "lifeline/detail/program.hpp"
 #include "objects/type_registry.hpp"
 #include "os/console.hpp"
@@ -106,6 +107,7 @@ class ProgramCommands {
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
       parse_problem_arguments(*program_, problem_values_, node_);
+      is_cancellable_ = time_limit_ > 0s || program_->find_progress_reporter();
       return report_only_result(run_sequential_search(*node_.problem));
     }
     if (command.get_name() == rollback_pass_command) {
@@ -131,6 +133,7 @@ class ProgramCommands {
       parse_problem_arguments(*program_, problem_values_, node_);
     }
     set_default_worker_count(command, 1);
+    start_time_limit();
     for (const char* option : recorded_options) {
       if (is_given(command, option)) {
         node_.given_options.insert(option);
@@ -143,6 +146,16 @@ class ProgramCommands {
   void add_common_options(CLI::App& command) {
     add_problem_options(command, program_->describe_arguments(), problem_values_);
     add_flag_option(command, "--json", "Print the result document on standard output", node_.prints_json);
+    add_duration_option(command, "--time-limit-s",
+                        "Suspend the job this long after the start, and report what it has found",
+                        time_limit_, 1s, 0.001);
+  }
+
+  /// Requires install_signal_handlers().
+  void start_time_limit() const {
+    if (time_limit_ > 0s) {
+      set_time_limit(start_time_ + time_limit_);
+    }
   }
 
   CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
@@ -286,6 +299,12 @@ class ProgramCommands {
       repeating_program.emplace(*program_, *rollback_scope_);
     }
     const CrashHandler crash_handler(print_crash);
+    std::optional<SequentialCanceller> canceller;
+    if (is_cancellable_) {
+      install_signal_handlers();
+      start_time_limit();
+      canceller.emplace(repeating_program ? *repeating_program : *program_, job, node_.prints_json);
+    }
     View view;
     try {
       SolutionDigest solutions;
@@ -351,6 +370,7 @@ class ProgramCommands {
     launcher_.node = node_;
     launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});
     install_signal_handlers();
+    start_time_limit();
     return run_launcher(launcher_);
   }
 
@@ -379,6 +399,8 @@ class ProgramCommands {
   Time start_time_;
   ArgumentValues problem_values_;
   bool uses_default_problem_ = false;
+  bool is_cancellable_ = false;  ///< A signal makes the sequential search report what it has.
+  Duration time_limit_{};        ///< 0 for none.
   NodeSettings node_;
   LauncherSettings launcher_;
   CheckSettings check_;

@@ -71,7 +71,9 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
                    replication_, tasks_, solutions_, values_, phase_values_, *dependencies.application),
       deleter_(context_, messenger_, membership_.get_coordinator(), replication_, tasks_),
-      timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
+      bound_tracker_(context_, messenger_, replication_, *dependencies.object_gateway,
+                     dependencies.application->find_progress_reporter(), [this] { return find_phase(); }),
+      timeline_(context_, messenger_, tasks_, workers_, bound_tracker_, dependencies.timeline_observer) {
   messenger_.register_handler(this, &MemberStack::on_leave_command);
   membership_.start();
 }
@@ -97,6 +99,7 @@ Neighborhood MemberStack::on_view() {
   termination_.on_view(tree);
   deleter_.on_view(tree);
   timeline_.on_view(tree);
+  bound_tracker_.on_view(tree, timeline_.is_initiator());
   return {.tree_root = get_tree_root(view),
           .tree_parent = tree.parent,
           .tree_children = tree.children,
@@ -220,6 +223,7 @@ void MemberStack::poll_layers(Report report) {
   membership_.poll(std::move(report));
   termination_.poll();
   deleter_.poll();
+  bound_tracker_.poll();
   timeline_.poll();
   values_.poll();
 }
@@ -275,7 +279,8 @@ NodeStatus MemberStack::get_status() const {
           .shard_statistics = tasks_.get_committed_statistics(),
           .rejected_message_count = messenger_.get_rejected_message_count(),
           .object_count = objects_.get_home().get_object_count(),
-          .best_bound = objects_.get_home().get_display_value(),
+          .incumbent_value = objects_.get_home().get_display_value(),
+          .search_report = bound_tracker_.get_report(),
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = tasks_.get_received_transfer_count(),

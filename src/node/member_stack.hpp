@@ -99,6 +99,7 @@ class MemberStack {
   Victim victim_;
   TerminationDetector termination_;
   ShardDeleter deleter_;
+  BoundTracker bound_tracker_;
   TimelineSampler timeline_;
   Time leave_report_time_ = never;
   Time finish_deadline_ = never;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "balancer/progress_report.hpp"
 #include "lifeline/detail/application.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
@@ -68,7 +69,8 @@ struct NodeStatus {
   std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
   std::uint64_t rejected_message_count = 0;
   std::uint64_t object_count = 0;
-  std::optional<std::string> best_bound;  ///< The JSON value of the object `incumbent`, on its home.
+  std::optional<std::string> incumbent_value;  ///< The JSON value of the object `incumbent`, on its home.
+  std::optional<ProgressReport> search_report;
   std::uint64_t steal_request_count = 0;  ///< Requests received.
   std::uint64_t sent_transfer_count = 0;
   std::uint64_t received_transfer_count = 0;

@@ -1,6 +1,7 @@
 #include "node/timeline_sampler.hpp"
 
 #include <algorithm>
+#include <charconv>
 
 namespace lifeline::detail {
 namespace {
@@ -14,13 +15,23 @@ Duration get_min_sample_interval(const View& view) {
   return std::chrono::milliseconds(20) * std::clamp<std::int64_t>(std::ssize(view.members), 5, 100);
 }
 
+/// Returns nothing unless `json_text` is a number.
+std::optional<double> parse_chart_value(std::string_view json_text) {
+  double value = 0;
+  const bool is_number =
+      std::from_chars(json_text.data(), json_text.data() + json_text.size(), value).ec == std::errc();
+  return is_number ? std::optional(value) : std::nullopt;
+}
+
 }  // namespace
 
 TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
-                                 const Workers& workers, TimelineObserver* observer)
+                                 const Workers& workers, const BoundTracker& bound_tracker,
+                                 TimelineObserver* observer)
     : context_(context),
       tasks_(tasks),
       workers_(workers),
+      bound_tracker_(bound_tracker),
       observer_(observer),
       wave_(context, messenger, *this),
       start_time_(context.get_time()) {}
@@ -29,8 +40,7 @@ void TimelineSampler::on_view(const TreePosition& position) {
   wave_.on_view(position);
   const View& view = context_.get_view();
   const Member* holder = view.find_directory_holder();
-  is_initiator_ =
-      observer_ != nullptr && (holder != nullptr ? *holder : view.members.front()).id == context_.get_self();
+  is_initiator_ = (holder != nullptr ? *holder : view.members.front()).id == context_.get_self();
   if (!last_sample_ || last_sample_->join_count != to_number(view.last_node_id) ||
       last_sample_->node_count != view.members.size()) {
     next_wave_time_ = std::min(next_wave_time_, last_sample_time_ + get_min_sample_interval(view));
@@ -38,7 +48,13 @@ void TimelineSampler::on_view(const TreePosition& position) {
 }
 
 void TimelineSampler::poll() {
-  if (is_initiator_ && !wave_.is_running() && context_.is_due(next_wave_time_)) {
+  const std::optional<ProgressReport>& report = bound_tracker_.get_report();
+  if (is_initiator_ && observer_ != nullptr && report &&
+      std::exchange(observed_sequence_, report->sequence) != report->sequence &&
+      std::exchange(observed_progress_, report->progress) != report->progress) {
+    observer_->on_search_report(*report);
+  }
+  if (is_initiator_ && observer_ != nullptr && !wave_.is_running() && context_.is_due(next_wave_time_)) {
     wave_.start_wave({.previous_sample = last_sample_});
   }
   wave_.poll();
@@ -82,6 +98,10 @@ void TimelineSampler::on_wave_complete(const Query& /*query*/, const Summary& su
   sample.totals.work.merge(view.deleted_totals.statistics);
   for (const Member& member : view.members) {
     sample.worker_count += member.process.worker_count;
+  }
+  if (observed_progress_) {
+    sample.incumbent_value = parse_chart_value(observed_progress_->value);
+    sample.proven_bound = parse_chart_value(observed_progress_->proven_bound);
   }
   last_sample_ = sample;
   last_sample_time_ = context_.get_time();

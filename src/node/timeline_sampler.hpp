@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "balancer/bound_tracker.hpp"
 #include "tasks/task_service.hpp"
 #include "topology/tree_wave.hpp"
 
@@ -26,6 +27,8 @@ struct TimelineSample {
   std::uint32_t join_count = 0;
   std::uint32_t crash_count = 0;
   ClusterTotals totals;
+  std::optional<double> incumbent_value{};
+  std::optional<double> proven_bound{};
 
   [[nodiscard]] std::uint32_t get_leave_count() const { return join_count - crash_count - node_count; }
 };
@@ -38,6 +41,9 @@ class TimelineObserver {
 
   /// `is_own` is true on the one node that took the sample. The others receive it with the next wave.
   virtual void on_sample(const TimelineSample& sample, bool is_own) = 0;
+
+  /// Called on the node that made `report`, if its progress differs from that of the previous call.
+  virtual void on_search_report(const ProgressReport& /*report*/) {}
 };
 
 /// Samples the run with waves over the aggregation tree, which cost each node O(log N) messages. One node
@@ -53,10 +59,11 @@ class TimelineSampler {
 
   /// Starts no wave if `observer` is null.
   TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
-                  const Workers& workers, TimelineObserver* observer);
+                  const Workers& workers, const BoundTracker& bound_tracker, TimelineObserver* observer);
 
   void on_view(const TreePosition& position);
   void poll();
+  [[nodiscard]] bool is_initiator() const { return is_initiator_; }
 
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
@@ -67,6 +74,9 @@ class TimelineSampler {
   MemberContext& context_;
   const TaskService& tasks_;
   const Workers& workers_;
+  const BoundTracker& bound_tracker_;
+  std::optional<SearchProgress> observed_progress_;
+  std::uint64_t observed_sequence_ = 0;
   TimelineObserver* observer_;
   TreeWave<TimelineSampler> wave_;
   bool is_initiator_ = false;

@@ -74,6 +74,12 @@ Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& a
       worker.own_record);
 }
 
+Bytes ObjectGateway::find_record(const ObjectAddress& address) const {
+  const std::scoped_lock lock(mutex_);
+  const auto bound = bounds_->find(address);
+  return bound != bounds_->end() ? bound->second->get_state().record : Bytes();
+}
+
 void ObjectGateway::add_own_record(std::uint64_t generation, const ObjectAddress& address,
                                    WorkerBound& worker, BytesView record) {
   const std::scoped_lock lock(mutex_);

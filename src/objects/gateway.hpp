@@ -46,6 +46,8 @@ class ObjectGateway {
   /// Returns the best record that the node or `worker` knows.
   [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address,
                                  const WorkerBound& worker, RecordScope scope) const;
+  /// Returns the node's copy of a record that its workers watch, or empty bytes.
+  [[nodiscard]] Bytes find_record(const ObjectAddress& address) const;
   /// Lets `worker` prune by `record`, which its running task has found. Throws in an earlier generation,
   /// so that the task ends.
   void add_own_record(std::uint64_t generation, const ObjectAddress& address, WorkerBound& worker,

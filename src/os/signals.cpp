@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <optional>
 #include <system_error>
+#include <thread>
 #include <vector>
 
 #include "os/system.hpp"
@@ -30,6 +31,7 @@ constexpr Duration min_interrupt_interval = std::chrono::milliseconds(250);
 
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
+std::atomic<bool> is_time_limit_reached = false;
 std::atomic<unsigned> interrupt_count = 0;
 std::atomic<Time> notice_time = never;
 std::atomic<Time> first_interrupt_time = never;
@@ -155,6 +157,18 @@ void request_leave() {
 
 unsigned get_interrupt_count() {
   return interrupt_count;
+}
+
+void set_time_limit(Time deadline) {
+  std::thread([deadline] {
+    std::this_thread::sleep_for(deadline - get_monotonic_time());
+    is_time_limit_reached = true;
+    on_signal(SIGHUP);
+  }).detach();
+}
+
+bool has_reached_time_limit() {
+  return is_time_limit_reached;
 }
 
 Time get_notice_time() {

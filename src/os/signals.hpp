@@ -36,6 +36,11 @@ void request_leave();
 /// The number of SIGINTs so far. A SIGHUP counts only as the first, since a closing terminal sends several.
 unsigned get_interrupt_count();
 
+/// Interrupts this process at the monotonic time `deadline`, as a SIGHUP does.
+void set_time_limit(Time deadline);
+bool has_reached_time_limit();
+inline constexpr const char* time_limit_cause = "--time-limit-s has expired";
+
 /// The monotonic time of the first request to leave, or `never`.
 Time get_notice_time();
 

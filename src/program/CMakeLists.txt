@@ -13,6 +13,7 @@ lifeline_add_layer(program
     repeating_program.cpp
     result_encoding.cpp
     sequential.cpp
+    sequential_progress.cpp
     set_up_bag.cpp
     solution_path.cpp
     spawn_comparison.cpp

@@ -1,6 +1,7 @@
 #include "lifeline/detail/program.hpp"
 #include "objects/worker_access.hpp"
 #include "program/local_keys.hpp"
+#include "program/sequential_progress.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -13,7 +14,8 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
   service = service == nullptr ? own_service.get() : service;
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
-  const YieldCondition condition{
+  SequentialProgress* const progress = SequentialProgress::find_thread_instance();
+  YieldCondition condition{
       .signal = &signal, .task_limit = tasks_per_batch, .inspection_mutex = &inspection_mutex};
   static thread_local TaskOrigin origin;
   origin = {};
@@ -26,6 +28,9 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
     for (std::optional<Bytes> chunk(std::in_place); chunk; chunk = keys.take_chunk()) {
       bag->load_chunk(*chunk);
       while (!bag->is_empty()) {
+        if (progress != nullptr) {
+          progress->prepare_batch(condition);
+        }
         origin.running_bag = bag.get();
         task_count += bag->process_tasks(condition);
         origin.running_bag = nullptr;
@@ -33,9 +38,13 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
           write_solutions(bag->take_solutions());
         }
         keys.insert_blocks(bag->take_key_records());
+        if (progress != nullptr) {
+          progress->answer_request(phase, *bag, task_count);
+        }
       }
     }
-    const PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
+    const PhaseOutcome outcome =
+        program.finish_phase(phase, progress != nullptr ? progress->take_result(*bag) : bag->take_result());
     if (outcome.is_final) {
       if (own_service) {
         own_service->begin_phase(phase);  // Reports a failure of the last deferred updates.

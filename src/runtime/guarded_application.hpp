@@ -26,6 +26,9 @@ class GuardedApplication final : public Application {
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
     return application_->is_input_shared(phase_index);
   }
+  [[nodiscard]] std::shared_ptr<const ProgressReporter> find_progress_reporter() const override {
+    return application_->find_progress_reporter();
+  }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_parts(
       const Phase& phase, std::vector<SharedBytes> parts) const override;

@@ -80,6 +80,7 @@ class NodeProcess {
     } catch (const std::exception& error) {
       exit_code = report_error(error.what(), ExitCode::failure);
     }
+    context_.get_timeline_recorder().flush_search_report();
     context_.get_log().flush_lines();
     return exit_code;
   }

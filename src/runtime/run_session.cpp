@@ -612,7 +612,7 @@ void RunSession::poll_signals() {
     node_.cancel_rejoin_delay();  // Only a member can suspend the job.
   }
   if (is_interrupted && node_.get_id() != NodeId::none && !std::exchange(has_requested_suspension_, true)) {
-    node_.request_end(RunState::suspended, interrupt_cause);
+    node_.request_end(RunState::suspended, has_reached_time_limit() ? time_limit_cause : interrupt_cause);
   }
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
     node_.leave_run();

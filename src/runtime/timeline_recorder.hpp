@@ -16,14 +16,24 @@ class TimelineRecorder final : public TimelineObserver {
 
   [[nodiscard]] std::uint64_t get_unix_time_ns() const override;
   void on_sample(const TimelineSample& sample, bool is_own) override;
+  void on_search_report(const ProgressReport& report) override;
+
+  /// Waits briefly for the write of the latest report.
+  void flush_search_report();
 
   [[nodiscard]] const Timeline& get_timeline() const { return timeline_; }
 
  private:
+  /// `consequence` starts the warning if `write_file` throws.
+  void post_write(std::function<void()> write_file, const char* consequence);
+
   const JobDirectory* directory_;
   bool is_directory_shared_;
   NodeLog* log_;
   Timeline timeline_;
+  std::mutex report_mutex_;
+  std::optional<ProgressReport> unwritten_report_;
+  std::atomic<bool> has_search_report_ = false;
   bool has_reported_error_ = false;  ///< Disk thread only.
   BackgroundThread disk_thread_;     ///< Its own, so that it never delays the contact file.
 };

@@ -14,6 +14,7 @@ lifeline_add_layer(storage
     log_file.cpp
     log_index.cpp
     log_reader.cpp
+    progress_file.cpp
     record_file.cpp
     recorded_settings.cpp
     recovery_files.cpp

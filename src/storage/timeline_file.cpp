@@ -47,11 +47,22 @@ void visit_optional_fields(Sample& sample, const Visitor& visit) {
   visit("oldest_task_age_ns", sample.totals.oldest_task_age_ns);
 }
 
+/// Only the samples of an optimization have these.
+void visit_objective_fields(auto& sample, const auto& visit) {
+  visit("incumbent_value", sample.incumbent_value);
+  visit("proven_bound", sample.proven_bound);
+}
+
 std::string format_sample(const TimelineSample& sample) {
   nlohmann::ordered_json line;
   const auto write_field = [&line](const char* name, auto value) { line[name] = value; };
   visit_fields(sample, write_field);
   visit_optional_fields(sample, write_field);
+  visit_objective_fields(sample, [&](const char* name, std::optional<double> value) {
+    if (value) {
+      write_field(name, *value);
+    }
+  });
   return dump_json(line) + '\n';
 }
 
@@ -62,6 +73,9 @@ std::optional<TimelineSample> parse_sample(const std::string& text) {
     visit_fields(sample, [&line](const char* name, auto& value) { line.at(name).get_to(value); });
     visit_optional_fields(sample,
                           [&line](const char* name, auto& value) { value = line.value(name, value); });
+    visit_objective_fields(sample, [&line](const char* name, std::optional<double>& value) {
+      value = line.contains(name) ? std::optional(line.at(name).get<double>()) : std::nullopt;
+    });
     const bool is_consistent = std::uint64_t{sample.node_count} + sample.crash_count <= sample.join_count;
     return is_consistent ? std::optional(sample) : std::nullopt;
   } catch (const nlohmann::json::exception&) {

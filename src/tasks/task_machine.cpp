@@ -104,7 +104,22 @@ void TaskMachine::send_transfer(const Transfer& transfer, ChannelWriter& channel
   for (const ChunkId id : transfer.chunks) {
     chunks.push_back(remove_chunk(id));
   }
+  record_sent_chunks(chunks);
   send_chunks(transfer.target, std::move(chunks), summary_.totals.counters, channels);
+}
+
+void TaskMachine::record_sent_chunks(const std::vector<Chunk>& chunks) {
+  for (const Chunk& chunk : chunks) {
+    sent_bound_ = std::min(sent_bound_, std::optional(read_chunk_bound(chunk.bytes.get_view())));
+  }
+}
+
+void TaskMachine::record_sent_payload(const TaskPayload& payload) {
+  if (const auto* chunks = std::get_if<std::vector<Chunk>>(&payload)) {
+    record_sent_chunks(*chunks);
+  } else if (std::holds_alternative<ResultFragment>(payload)) {
+    sent_bound_.reset();
+  }
 }
 
 void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& counters,
@@ -119,6 +134,7 @@ void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& co
 void TaskMachine::send_result_fragment(const ResultTransfer& transfer, ChannelWriter& channels) {
   check_invariant(transfer.fragment.phase_index == result_.get_phase_index(),
                   "a shard sends only the result that it holds");
+  record_sent_payload(transfer.fragment);
   channels.send_payload(transfer.target, SharedBytes(encode(TaskPayload(transfer.fragment))));
   if (transfer.fragment.is_last) {
     summary_.totals.counters.merge({.sent_count = 1, .sent_hash = hash_last_fragment(transfer.fragment)});

@@ -80,6 +80,12 @@ class TaskMachine final : public ShardMachine {
     return result_.poll_encoding(phase_index);
   }
 
+  /// R242: the bound of the chunks that were sent since clear_sent_bound(). Nothing before the first call of
+  /// that, or if a result was sent. This is not replicated state.
+  [[nodiscard]] std::optional<BoundRank> get_sent_bound() const { return sent_bound_; }
+  void clear_sent_bound() { sent_bound_ = BoundRank::infeasible; }
+  void record_sent_payload(const TaskPayload& payload);
+
   /// Starts or stops the recording of arrivals for take_arrivals(). This is not replicated state.
   void set_arrival_recording(bool is_enabled);
   std::vector<Arrival> take_arrivals();
@@ -89,6 +95,7 @@ class TaskMachine final : public ShardMachine {
   void add_chunk(Chunk chunk);
   Chunk remove_chunk(ChunkId id);
   void receive_chunks(ShardId source, std::vector<Chunk> chunks);
+  void record_sent_chunks(const std::vector<Chunk>& chunks);
   void send_transfer(const Transfer& transfer, ChannelWriter& channels);
   void send_result_fragment(const ResultTransfer& transfer, ChannelWriter& channels);
 
@@ -101,6 +108,7 @@ class TaskMachine final : public ShardMachine {
   CommittedValues values_;
   std::vector<ProgressPart> staged_parts_;
   std::optional<std::vector<Arrival>> arrivals_;
+  std::optional<BoundRank> sent_bound_;
 };
 
 /// Sends `chunks` to the task shard `target`, and counts them in `counters`.

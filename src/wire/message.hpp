@@ -60,6 +60,8 @@ enum class MessageType : std::uint8_t {
   deletion_wave_request,
   deletion_wave_reply,
   speculative_transfer,
+  bound_wave_request,
+  bound_wave_reply,
   // node
   timeline_request = 80,
   timeline_reply,

@@ -53,11 +53,11 @@ def test_status_counts_the_objects_of_each_home(job):
         and all(node["object_count"] > (1500 if node["id"] == 2 else 500) for node in status["nodes"]),
         "a share of the objects on each node",
     )
-    assert status["best_bound"] == 7
+    assert status["incumbent"]["value"] == 7
 
 
 def test_objects_of_the_search_can_be_read_only(job):
-    job.cluster.wait_for_status(lambda status: "best_bound" in status, "the incumbent")
+    job.cluster.wait_for_status(lambda status: "incumbent" in status, "the incumbent")
     requests = [{"op": "read", "name": "incumbent"}, {"op": "write", "name": "incumbent", "value": 1}]
     record = {"ok": True, "value": 7, "witness": [1, 2]}
     assert remove_ids(job.run_client(requests)) == [record, {"ok": False, "error": "type_mismatch"}]

@@ -43,8 +43,8 @@ def test_result_keeps_every_digit_in_each_output(cluster):
 def test_status_keeps_every_digit_of_the_incumbent(cluster):
     cluster.program = PROGRAM
     cluster.start_node(1_000_000)
-    status = cluster.wait_for_status(lambda status: "best_bound" in status, "a bound")
-    assert status["best_bound"] == 2**63 - 3
+    status = cluster.wait_for_status(lambda status: "incumbent" in status, "a bound")
+    assert status["incumbent"]["value"] == 2**63 - 3
     assert str(2**63 - 3) in cluster.run_tool("status").read_stdout()
     cluster.kill_processes()
 

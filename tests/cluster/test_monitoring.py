@@ -88,7 +88,7 @@ def test_watch_shows_the_bound_and_an_estimate_of_a_branch_and_bound_search(clus
     cluster.program = "golomb_ruler"
     cluster.start_busy_nodes(2, 15, worker_count=1)
     watcher = cluster.start_process("lifeline", "status", "--watch", "--job-dir", cluster.job_directory)
-    pattern = r"best bound \d+, .*estimate"
+    pattern = r"incumbent \d+, .*estimate"
     wait_until(lambda: re.search(pattern, watcher.read_stdout()), "a bound and an estimate")
     cluster.kill_processes()
 

@@ -10,7 +10,11 @@ from test_solvers import run_job, run_with_faults
 
 @pytest.fixture(
     name="instance",
-    params=[(make_hamming_graph, 6, 3, 8), (make_planted_knapsack, 18, 1), (make_partition_spin_glass, 22, 1)],
+    params=[
+        (make_hamming_graph, 6, 3, 8),
+        (make_planted_knapsack, 18, 1),
+        (make_partition_spin_glass, 22, 1),
+    ],
     ids=["clique", "knapsack", "ising"],
 )
 def make_instance(request):

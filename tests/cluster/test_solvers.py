@@ -136,7 +136,7 @@ def test_witness_survives_the_crash_of_its_finder(cluster):
     observers = cluster.start_nodes(3, "--checkpoint-interval-ms", 60_000, 12, worker_count=0)
     cluster.wait_for_members(observers)
     finder = cluster.start_node(worker_count=1)
-    cluster.wait_for_status(lambda status: status.get("best_bound") == 85, "the optimum as the best bound")
+    cluster.wait_for_status(lambda status: status.get("incumbent", {}).get("value") == 85, "the optimum")
     cluster.signal_nodes([finder], signal.SIGKILL)
     assert cluster.wait_for_members(observers)["task_count"] == 0
     cluster.start_nodes(2)

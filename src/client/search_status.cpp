@@ -1,0 +1,61 @@
+#include "client/search_status.hpp"
+
+#include <thread>
+
+#include "os/system.hpp"
+#include "storage/progress_file.hpp"
+#include "storage/saved_work.hpp"
+#include "storage/timeline_file.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For a job without members. A suspended one continues from its snapshot.
+std::uint64_t read_task_count(const JobStatus& status, const JobDirectory& directory) {
+  const std::uint64_t saved_count = count_saved_tasks(directory);
+  if (status.state == RunState::suspended) {
+    return saved_count;
+  }
+  const Timeline timeline = read_timeline(directory);
+  return std::max({saved_count, timeline.empty() ? 0 : timeline.back().totals.work.task_count,
+                   status.search_report ? status.search_report->task_count : 0});
+}
+
+}  // namespace
+
+void add_stored_progress(JobStatus& status, const JobDirectory& directory) {
+  if (status.state == RunState::finished) {
+    return;
+  }
+  try {
+    status.add_search_report(read_progress_file(directory));
+    if (status.state != RunState::running && status.work.task_count == 0) {
+      status.work.task_count = read_task_count(status, directory);
+    }
+  } catch (
+      const std::system_error&) {  // NOLINT(bugprone-empty-catch): the members' status stands without it.
+  }
+}
+
+void wait_for_stored_incumbent(const JobLocation& location) {
+  const Time deadline = get_monotonic_time() + 1s;
+  try {
+    if (!location.directory || !read_progress_file(*location.directory)) {
+      return;
+    }
+    JobClient client(location);
+    for (StatusCollector collector(client); get_monotonic_time() < deadline;
+         std::this_thread::sleep_for(20ms)) {
+      const std::optional<std::string> value = collector.collect_status(250ms).incumbent_value;
+      if (!value ||
+          value == read_progress_file(*location.directory).value_or(ProgressReport{}).progress.value) {
+        return;
+      }
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the cancellation reports it.
+  }
+}
+
+}  // namespace lifeline::detail
