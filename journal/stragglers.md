@@ -1,5 +1,7 @@
 # Stragglers: a node measures itself against its neighbors, and leaves
 
+The link is now [measured by the job's own traffic](link-speed-from-traffic.md).
+
 ## Problem
 
 Every entry waits for its slowest replica, and every phase for its slowest worker. With `benchmarks/elasticity/measure_slow_nodes.py` on

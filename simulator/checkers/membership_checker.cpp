@@ -142,7 +142,7 @@ void MembershipChecker::on_branch(const Process& process, std::string_view branc
     readmission_step_ = step;
   }
   // A verdict at an eviction is checked then, since it is announced only after the next join.
-  if (branch == "saturation_explains_eviction" || branch == "eviction_makes_straggler") {
+  if (branch == "eviction_makes_straggler") {
     unannounced_stragglers_.insert(process.get_index());
   } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0 ||
              readmission_step_ == step) {
@@ -156,9 +156,7 @@ void MembershipChecker::on_branch(const Process& process, std::string_view branc
   const bool has_slow_partner =
       view.members.size() == 2 && !view.is_voter(process.get_id()) && limit_end_time != Time{} &&
       cluster_->get_time() <= limit_end_time + faults_->get_budget().get_repair_time();
-  // The removal of a straggler repeats its verdict, which has been checked.
-  const bool is_repeated = branch == "saturation_explains_eviction" && view.is_straggler(process.get_id());
-  check_property(faults_->get_budget().is_impaired(process) || has_slow_partner || is_repeated ||
+  check_property(faults_->get_budget().is_impaired(process) || has_slow_partner ||
                      cluster_->get_settings().expected_straggler_index == process.get_index(),
                  "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
 }
