@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Usage: record_sample_snapshot.py ARCHIVE.tar.gz
+"""Usage: record_sample_snapshot.py SNAPSHOT_ARCHIVE.tar.gz LOG_ARCHIVE.tar.gz
 
-Records the job directory of a new format version for test_sample_snapshots.py. Never replace an archive.
+Records the job directories of a new format version for test_sample_snapshots.py. Never replace an archive.
 """
 
 import contextlib
@@ -11,9 +11,11 @@ import shutil
 import sys
 import tarfile
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster
+from object_job import ObjectJob
 from processes import wait_until
 from snapshot_format import SnapshotContents, read_snapshot
 
@@ -52,23 +54,42 @@ def remove_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     return entry
 
 
-def record_archive(archive_path: Path) -> None:
+def record_snapshot(cluster: Cluster, sample_directory: Path) -> None:
+    cluster.start_nodes(6, "--snapshot-interval-s", 0.01, worker_count=1)
+    wait_until(lambda: copy_suitable_snapshot(cluster, sample_directory / "run-1"), "a snapshot")
+    for path in [*cluster.job_directory.glob("problem-*"), cluster.job_directory / "run-1/log-index"]:
+        shutil.copy(path, sample_directory / path.relative_to(cluster.job_directory))
+
+
+def record_client_logs(cluster: Cluster, sample_directory: Path) -> None:
+    """Only the logs hold the last updates of the registers."""
+    nodes = cluster.start_busy_nodes(2, worker_count=1)
+    job = ObjectJob(cluster)
+    for operation in ["create", "fetch_add"]:
+        requests = [{"op": operation, "name": f"x/{index}", "value": index} for index in range(100)]
+        for request in requests[90:] if operation == "create" else []:
+            request["home"] = 2
+        replies = job.run_client([{"op": "fetch_add", "name": "counter", "value": 1000}])
+        assert all(reply["ok"] for reply in replies + job.run_client(requests))
+    cluster.kill_nodes(nodes)
+    ignore_names = shutil.ignore_patterns("token", "contacts.json", "timeline*")
+    shutil.copytree(cluster.job_directory, sample_directory, ignore=ignore_names)
+
+
+def record_archive(archive_path: Path, record_job: Callable[[Cluster, Path], None]) -> None:
     os.environ["LIFELINE_SAMPLE_RECORDING"] = "1"
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory))
         cluster.program = PROGRAM
         sample_directory = cluster.directory / "sample"
         try:
-            cluster.start_nodes(6, "--snapshot-interval-s", 0.01, worker_count=1)
-            wait_until(lambda: copy_suitable_snapshot(cluster, sample_directory / "run-1"), "a snapshot")
+            record_job(cluster, sample_directory)
         finally:
             cluster.kill_processes()
-        for path in cluster.job_directory.glob("problem-*"):
-            shutil.copy(path, sample_directory)
-        shutil.copy(cluster.job_directory / "run-1/log-index", sample_directory / "run-1")
         with tarfile.open(archive_path, "x:gz") as archive:
             archive.add(sample_directory, "job", filter=remove_owner)
 
 
 if __name__ == "__main__":
-    record_archive(Path(sys.argv[1]))
+    record_archive(Path(sys.argv[1]), record_snapshot)
+    record_archive(Path(sys.argv[2]), record_client_logs)

@@ -11,7 +11,7 @@ from record_sample_snapshot import PROGRAM, has_every_feature
 from saved_job import Project
 from snapshot_format import read_snapshot
 
-ARCHIVE_NAMES = ["version-1.tar.gz", "version-2.tar.gz", "version-3.tar.gz"]
+ARCHIVE_NAMES = [f"version-{version}.tar.gz" for version in range(1, 5)]
 LEAF_COUNT = 2000
 
 
@@ -89,19 +89,24 @@ def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster)
 @pytest.mark.sanitizer
 @pytest.mark.parametrize(
     ("sample", "update_count", "has_loss"),
-    [("journals", 2, False), ("root-journals", 1, False), ("replay", 1, False), ("marker", 1, True)],
+    [
+        ("3-journals", 2, False),
+        ("3-root-journals", 1, False),
+        ("3-replay", 1, False),
+        ("3-marker", 1, True),
+        ("4-logs", 2, False),
+    ],
 )
-def test_job_of_release_0_3_keeps_the_stored_updates_of_clients(
-    cluster, monkeypatch, sample, update_count, has_loss
-):
+def test_sample_keeps_the_stored_updates_of_clients(cluster, monkeypatch, sample, update_count, has_loss):
     """In each update, a client added I to `x/I` and 1000 to `counter`. From `x/90`, the home is chosen.
 
     journals       A snapshot, the replay file with the first update, and the journals with the second.
     root-journals  Journals, and no snapshot.
     replay         A snapshot, and the replay file of a killed run.
     marker         A snapshot with the first update. Only a marker remains of the second.
+    logs           A snapshot, and the client logs of a killed run.
     """
-    unpack_archive(cluster, f"version-3-{sample}.tar.gz")
+    unpack_archive(cluster, f"version-{sample}.tar.gz")
     restart = cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1)
     restart.assert_exit_code(0)
     assert ("some client journals are missing" in restart.read_stderr()) == has_loss
