@@ -52,3 +52,29 @@ stops the job again.
 
 With the log, a cancellation without a snapshot loses only work. Waiting for the snapshot without a bound would make a job on failing storage
 impossible to end. So the job tries once, and the tool stops asking for the snapshot after half of its timeout.
+
+## Measurements
+
+One loaded host with ext4. Median of 1,500 writes of 128 bytes, in two runs:
+
+| Write | ms |
+|---|---|
+| Append with `O_DSYNC` | 0.44 to 0.46 |
+| **The same, and the unsynced size** | 0.41 to 0.42 |
+| Append and size, with `fdatasync` | 0.48 to 0.50 |
+| `O_DSYNC` into a file of zeros, and the size | 0.33 to 0.34 |
+
+Filling each file with zeros would gain a tenth of a reply's latency, and cost a large write for each node and snapshot. It was not built.
+
+`measure_objects.py`, alternately with release 0.3.0, three runs each:
+
+| Measure | 0.3.0, not durable | With the log |
+|---|---|---|
+| Pipelined operations, millions per second | 1.32, 1.39, 1.19 | 1.15, 1.15, 0.96 |
+| Median latency of one, ms | 0.32, 0.22, 0.36 | 0.82, 0.81, 0.83 |
+
+## Mistakes
+
+- The first run did not sync its index, as it does not sync `job.json`. But ext4 flushes a replaced file early, so a power loss before the first snapshot left a
+  description beside an empty index, and the job asked for an operator.
+- A node that waited for paused `--seed` members took its directory for a copy as soon as they answered, because the contact file was stale by then.

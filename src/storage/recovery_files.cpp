@@ -80,7 +80,7 @@ void RecoveryFiles::record_start(JobDescription description, std::uint32_t run_n
     replace_file(run_path / replay_plan_name, encode_record_file({encode(point.replay_plan)}));
   }
   create_log_index(run_path);
-  if (run_number > 1) {  // As durable as the description.
+  if (!directory_->is_temporary()) {  // The description may reach the disk at any time.
     sync_log_index(run_path);
   }
   description.first_log_index_run_number = description.first_log_index_run_number.value_or(run_number);

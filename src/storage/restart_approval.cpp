@@ -39,7 +39,9 @@ void write_restart_approval(const JobDirectory& directory, const RestartApproval
                             {"snapshot", snapshot.id},
                             {"log_losses", approval.log_losses},
                             {"accepts_replay_mismatch", approval.accepts_replay_mismatch}};
-  replace_file(directory.get_run_path(approval.run_number) / approval_name, dump_json(json) + '\n');
+  replace_file(directory.get_run_path(approval.run_number) / approval_name, dump_json(json) + '\n',
+               {.is_durable = true});
+  sync_path(directory.get_run_path(approval.run_number));
 }
 
 }  // namespace lifeline::detail

@@ -4,8 +4,10 @@
 // 1 to `attempts`.
 //
 // `gated-search add JOB_DIRECTORY` is a client that updates the accumulators `weights` and `account/INDEX`.
+// With `increment`, it applies an Increment to `counter`.
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <lifeline/client.hpp>
 #include <lifeline/lifeline.hpp>
 #include <map>
@@ -24,6 +26,22 @@ using Weights = lifeline::GlobalRef<lifeline::Accumulator<WeightMap>>;
 
 constexpr int account_count = 16000;  // 250 for each of 64 object shards.
 constexpr int last_step = 4;
+
+struct Counter {
+  static constexpr std::string_view name = "counter";
+  int value = 0;
+};
+
+/// The environment stands for a change of the code between two runs.
+struct Increment {
+  static constexpr std::string_view name = "increment";
+  int step = 1;
+
+  int apply(Counter& counter) const {
+    counter.value += ::secure_getenv("GATED_SEARCH_DOUBLES_STEP") == nullptr ? step : 2 * step;
+    return counter.value;
+  }
+};
 
 std::vector<int> list_indices(int count) {
   std::vector<int> indices(count);
@@ -117,6 +135,10 @@ int main(int argc, char** argv) {
   if (argc == 3 && std::string_view(argv[1]) == "add") {
     update_accumulators(argv[2]);
     return 0;
+  }
+  if (argc == 3 && std::string_view(argv[1]) == "increment") {
+    lifeline::Client client({.job_directory = argv[2]});
+    return lifeline::GlobalRef<Counter>("counter").apply(client, Increment{}) > 0 ? 0 : 1;
   }
   return lifeline::run_main<GatedSearch>(argc, argv);
 }

@@ -113,6 +113,20 @@ def test_fallback_from_a_damaged_snapshot_takes_back_no_reply(cluster, gated_job
         assert resume_and_finish(gated_job).read_events("snapshot_damaged")
 
 
+def test_replay_with_another_result_fails_the_job_until_restart_accepts_it(cluster, gated_job, monkeypatch):
+    nodes = gated_job.start_job(1)
+    gated_job.update_client_registers()
+    cluster.run_process("gated-search", "increment", cluster.job_directory).assert_exit_code(0)
+    cluster.kill_nodes(nodes)
+    monkeypatch.setenv("GATED_SEARCH_DOUBLES_STEP", "1")
+    cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
+    gated_job.start_nodes(1)[0].assert_exit_code(1)
+    assert "replay_mismatch" in cluster.read_result()["error"]
+    cluster.run_tool("restart").assert_exit_code(0)
+    gated_job.expected_values["counter"] = {"value": 2}
+    resume_and_finish(gated_job)
+
+
 def test_logs_are_deleted_once_both_snapshots_cover_them(cluster, killed_job):
     killed_job.start_nodes(1)
     killed_job.assert_values_are_kept()

@@ -135,6 +135,17 @@ def test_power_loss_during_a_snapshot_resumes_from_a_saved_one(cluster, search, 
         search.finish_job(run_count=2)
 
 
+def test_power_loss_before_the_first_snapshot_needs_no_restart_command(cluster, search, disk):
+    """Only job.json and the names have reached the disk."""
+    cluster.kill_nodes(search.start_job(1))
+    subprocess.run(["sync", cluster.job_directory / "job.json", cluster.job_directory], check=True)
+    with use_image(cluster, shutil.copyfile(disk, disk.with_name("copy.image"))):
+        node = cluster.start_node(*search.get_arguments())
+        wait_until(lambda: node.read_events("first_task") or not node.is_running(), "a task or an exit")
+        assert node.is_running(), node.read_stderr()
+        search.finish_job(run_count=2)
+
+
 def test_power_loss_takes_back_no_reply(cluster, gated_job, disk):
     """After the first power loss, the second run also has to sync its claim and its first snapshot."""
     nodes = gated_job.start_job(3)
