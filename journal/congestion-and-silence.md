@@ -22,6 +22,8 @@ The prototypes ran once each, for 45 s, on 64 nodes of one host whose links carr
 
 That run had seven voters at its first report, after 5 s. It did not finish either: that needs flow control, which also keeps the round trips, and so the lease, short.
 
+With both, a node that was stopped 8 s into that closure was evicted 2.8 s later. No other was, and the result was exact after 59 s. That is one run on a loaded host.
+
 A rate needs no hysteresis. A long sample delays an eviction by at most its own lifetime, which is half a lease and four round trips. Each ping and pong carries its sender's estimate, so
 the peers of a hot spot know of its queue.
 
