@@ -21,6 +21,11 @@ with the incumbent, so no new protocol is needed. The exchange runs at the start
 
 A list keeps ties: the threshold is the last value itself, not the next better one. The list is then the same in every run, at the price of searching subtrees that can only tie.
 
+| Golomb rulers, 20 solutions (one run each) | Tasks |
+|---|---|
+| 7 marks, sequential: `--window 2`; `--window 50` | 6,038; 6,638 |
+| 11 marks, 4 nodes of 1 worker: `--best 20`, whose last value is 2 above the optimum; `--window 4` in release 0.3 | 39.4 M; 49.2 M |
+
 ## Rounding
 
 `--window 0` listed 2 of 100 optima of a floating-point objective, because equal sums in another order differ in their last bits. A relative tolerance alone

@@ -2,6 +2,7 @@
 
 #include <boost/dynamic_bitset.hpp>
 #include <numeric>
+#include <ranges>
 
 #include "clique/color_order.hpp"
 #include "clique/graph_file.hpp"
@@ -124,8 +125,8 @@ Space::Value Space::get_bound(const State& state) {
 Space::Value Space::get_proven_bound(const State& state) const {
   Value size = get_value(state);
   Value bound = size + count_colors(*graph_, state.subproblem.candidates);
-  for (auto level = state.pending_levels.rbegin(); level != state.pending_levels.rend(); ++level) {
-    bound = std::max(bound, ++size + count_colors(*graph_, level->remainder.candidates));
+  for (const Level& level : std::views::reverse(state.pending_levels)) {
+    bound = std::max(bound, ++size + count_colors(*graph_, level.remainder.candidates));
   }
   for (Vertex vertex = state.range_begin; vertex < state.range_end; ++vertex) {
     bound = std::max(bound, 1 + std::ssize(graph_->get_lower_neighbors(vertex)));

@@ -34,8 +34,8 @@ void add_stored_progress(JobStatus& status, const JobDirectory& directory) {
     if (status.state != RunState::running && status.work.task_count == 0) {
       status.work.task_count = read_task_count(status, directory);
     }
-  } catch (
-      const std::system_error&) {  // NOLINT(bugprone-empty-catch): the members' status stands without it.
+  } catch (const std::system_error&) {
+    return;  // The members' status stands without the directory.
   }
 }
 

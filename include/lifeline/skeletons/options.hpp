@@ -40,7 +40,7 @@ struct BranchAndBoundOptions {
 
   /// `parse_value` converts the text of the options that are objective values or differences of them.
   void declare_arguments(Arguments& arguments, const std::function<Value(std::string_view)>& parse_value) {
-    const auto make_parser = [this](auto& field, auto parse_text) {
+    const auto make_parser = [this](auto& field, const auto& parse_text) {
       return [this, &field, parse_text](std::string_view text) {
         field = parse_text(text);
         check_values();
