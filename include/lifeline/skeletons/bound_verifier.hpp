@@ -30,13 +30,16 @@ class BoundVerifier : public Visitor {
     const std::optional<Value> value = get_exact_value(*space_, state);
     verify_value(state, value);
     Visitor::visit_value(state, value);
+    if constexpr (!AppliesMoves<Space>) {
+      enter_state();
+    }
   }
 
   bool make_next_child(State& parent, State& child) {
     const Value bound = Visitor::get_bound(parent);
     Visitor::update_threshold();
     if (Visitor::is_relevant(bound) && Visitor::make_relevant_child(parent, child)) {
-      push_bound(bound);
+      tighten_bound(bound);  // It also holds for the later children.
       return true;
     }
     return leave_state();
@@ -46,7 +49,8 @@ class BoundVerifier : public Visitor {
 
   Value get_bound(const State& state) {
     const Value bound = Visitor::get_bound(state);
-    push_bound(bound);
+    enter_state();
+    tighten_bound(bound);
     return bound;
   }
 
@@ -83,10 +87,14 @@ class BoundVerifier : public Visitor {
     return bound;
   }
 
-  void push_bound(Value bound) {
-    bound = is_nan(bound) ? ObjectiveOf<Space>::get_best_value() : bound;
-    const bool is_tightest = path_->empty() || ObjectiveOf<Space>::is_better(path_->back().bound, bound);
-    path_->push_back(is_tightest ? PathBound{bound, path_->size()} : path_->back());
+  void enter_state() {
+    path_->push_back(path_->empty() ? PathBound{ObjectiveOf<Space>::get_best_value(), 0} : path_->back());
+  }
+
+  void tighten_bound(Value bound) {
+    if (!is_nan(bound) && ObjectiveOf<Space>::is_better(path_->back().bound, bound)) {
+      path_->back() = {bound, path_->size() - 1};
+    }
   }
 
   void verify_value(const State& state, std::optional<Value> value) const {

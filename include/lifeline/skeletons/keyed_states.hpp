@@ -103,7 +103,6 @@ struct KeyedVisitor {
       spawned_bag.pop_frame();
       if constexpr (requires { visitor.verify_state(child.state); }) {
         visitor.verify_state(child.state);
-        visitor.leave_state();
       }
     }
     return is_spawned;

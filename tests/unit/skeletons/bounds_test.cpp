@@ -245,6 +245,19 @@ TYPED_TEST(InvalidSpaceTest, CheckFindsABoundThatExcludesAVisitedSolution) {
   }
 }
 
+/// Before its first child, each state has a bound that covers only that child.
+struct FirstChildBound : CostTree<int, Goal::minimize> {
+  static int get_bound(const State& state) {
+    return state.child_count == 0 && state.number < first_leaf ? compute_min_cost((state.number * degree) + 1)
+                                                               : 0;
+  }
+};
+
+TEST(InvalidSpace, CheckAppliesABoundToAllLaterChildren) {
+  EXPECT_THAT([] { make_driver(FirstChildBound(), {}).verify_search(); },
+              ThrowsMessage<std::logic_error>(HasSubstr("`get_bound` returned")));
+}
+
 TEST(GivenSolution, IsReadFromAnyDocumentAndPrunes) {
   const CostTree<int, Goal::minimize> space;
   const auto [optimum, witness] = space.list_solutions(1).front();
