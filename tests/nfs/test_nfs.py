@@ -19,15 +19,17 @@ GUEST_TIMEOUT_S = 1200
 VERSIONS = ["4.2", "3"]
 
 SHORT_SCENARIOS = [
+    "clients.check_paused_run",
     "faults.check_file_operations",
     "faults.check_snapshot_after_machine_failure",
-    "jobs.check_kill_of_all_nodes",
 ]
 LONG_SCENARIOS = [
+    "clients.check_kill_of_all_nodes",
     "faults.check_replacement_after_machine_failure",
     "faults.check_solutions_on_slow_links",
     "faults.check_join_after_server_restart",
     "jobs.check_churn",
+    "jobs.check_kill_of_all_nodes",
     "jobs.check_suspension",
     "jobs.check_paused_run",
     "jobs.check_tools",
