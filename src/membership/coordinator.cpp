@@ -48,6 +48,16 @@ RecoveryState rebase_recovery(const RecoveryState& requested, const View& view) 
   return recovery;
 }
 
+/// An even set has the quorum of the next larger one, so even an unconfirmed candidate only adds tolerance.
+/// The four voters that an eviction leaves of five would not survive two crashes before the next view.
+void make_voter_count_odd(std::vector<NodeId>& voters, const std::vector<NodeId>& candidates) {
+  const auto candidate =
+      std::ranges::find_if(candidates, [&](NodeId id) { return std::ranges::count(voters, id) == 0; });
+  if (voters.size() % 2 == 0 && candidate != candidates.end()) {
+    voters.push_back(*candidate);
+  }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -589,6 +599,9 @@ void Coordinator::propose_next_view() {
     delta.phase = next_phase_;
   } else if (!outcome_) {
     requests_.voters = select_voters();
+    if (!requests_.evictions.empty()) {
+      make_voter_count_odd(requests_.voters, voter_candidates_);
+    }
     update_retained_leavers();
     requests_.standby_leavers = find_standby_leavers();
     delta = planner_.plan_delta(view, requests_);

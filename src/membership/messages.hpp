@@ -123,7 +123,7 @@ struct Suspicion {
 struct Promotion {
   ShardId shard = ShardId::none;
   Epoch version = 0;
-  NodeId learner = NodeId::none;
+  NodeId learner = NodeId::none;  ///< `none` only releases the frozen holders (R98).
   /// The backups and counted learners that may lack entries from before the copy. None of them may be a
   /// replica in the view that promotes `learner`.
   std::vector<NodeId> lagging_holders;

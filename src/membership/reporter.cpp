@@ -17,7 +17,9 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
 void send_promotions_to_learners(Messenger& messenger, const std::vector<Promotion>& promotions) {
   std::map<NodeId, Report> reports;
   for (const Promotion& promotion : promotions) {
-    reports[promotion.learner].promotions.push_back(promotion);
+    if (promotion.learner != NodeId::none) {
+      reports[promotion.learner].promotions.push_back(promotion);
+    }
   }
   for (const auto& [learner, report] : reports) {
     messenger.send(learner, report);

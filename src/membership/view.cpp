@@ -97,6 +97,10 @@ bool ShardConfig::has_replica(NodeId node) const {
   return std::ranges::find(replicas, node) != replicas.end();
 }
 
+bool ShardConfig::has_frozen_holder(ProcessNonce process) const {
+  return std::ranges::find(frozen_holders, process) != frozen_holders.end();
+}
+
 const Learner* ShardConfig::find_learner(NodeId node) const {
   const auto learner = std::ranges::find(learners, node, &Learner::node);
   return learner == learners.end() ? nullptr : &*learner;
@@ -178,7 +182,9 @@ MemoryLimits View::sum_memory_limits(bool includes_leavers) const {
 std::set<ProcessNonce> View::list_frozen_holders() const {
   std::set<ProcessNonce> holders;
   for (const ShardConfig& shard : shards) {
-    holders.insert(shard.frozen_holders.begin(), shard.frozen_holders.end());
+    if (shard.is_reviving) {
+      holders.insert(shard.frozen_holders.begin(), shard.frozen_holders.end());
+    }
   }
   return holders;
 }

@@ -84,8 +84,11 @@ struct ShardConfig {
   /// The in-sync replicas, primary first. Empty while the shard is unavailable.
   std::vector<NodeId> replicas;
   std::vector<Learner> learners;
-  /// While the shard is unavailable: the processes of its last in-sync set that may still be alive (R12).
+  /// R98: the processes of evicted replicas that may still be alive. Each has all committed entries (R12),
+  /// because the shard commits nothing until release_frozen_holders().
   std::vector<ProcessNonce> frozen_holders;
+  /// Every replica was evicted, so each of `frozen_holders` becomes a replica as soon as it is a member.
+  bool is_reviving = false;
   /// R57: the shard is empty, and its primary does not serve. It was created on joiners alone, which may have
   /// exited before their admission.
   bool is_pending = false;
@@ -104,12 +107,18 @@ struct ShardConfig {
     range = range.get_lower_half();
   }
 
+  void release_frozen_holders() {
+    frozen_holders.clear();
+    is_reviving = false;
+  }
+
   [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
   /// Whether the shard passes its contents on, and is deleted once it is empty.
   [[nodiscard]] bool is_retiring() const {
     return kind == ShardKind::tasks && owner == NodeId::none && id != root_shard && !is_unloaded;
   }
   [[nodiscard]] bool has_replica(NodeId node) const;
+  [[nodiscard]] bool has_frozen_holder(ProcessNonce process) const;
   [[nodiscard]] const Learner* find_learner(NodeId node) const;
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
 };
@@ -258,7 +267,7 @@ struct View {
 
   [[nodiscard]] MemoryLimits sum_memory_limits(bool includes_leavers) const;
 
-  /// Returns the frozen holders of all unavailable shards.
+  /// Returns the frozen holders of the shards with `is_reviving`.
   [[nodiscard]] std::set<ProcessNonce> list_frozen_holders() const;
 
   [[nodiscard]] std::size_t count_unloaded_shards() const;

@@ -219,9 +219,10 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
     result = get_object_machine(primary).execute_request(request);
     primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
+    // Neither has it queried a frozen holder, which may have revived the shard.
     const ShardConfig& config = primary.get_config();
-    needs_confirmations =
-        request.queried_version != 0 && request.queried_version == config.version && config.learners.empty();
+    needs_confirmations = request.queried_version != 0 && request.queried_version == config.version &&
+                          config.learners.empty() && config.frozen_holders.empty();
     if (needs_confirmations) {
       primary.release_entries();
     } else {

@@ -25,10 +25,14 @@ FollowerService::FollowerService(MemberContext& context, Messenger& messenger, F
 void FollowerService::on_view() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
+  const ProcessNonce nonce = view.find_member(self)->process.nonce;
+  const auto is_holder = [&](const ShardConfig& config) {
+    return config.has_replica(self) || config.has_frozen_holder(nonce);
+  };
   // R48: a node installs the view with a child before it accepts the parent's `narrowing`, or deletes the
   // parent.
   for (const ShardConfig& config : view.shards) {
-    if (config.parent != ShardId::none && config.has_replica(self) && !replicas_.contains(config.id)) {
+    if (config.parent != ShardId::none && is_holder(config) && !replicas_.contains(config.id)) {
       context_.trace_branch("shard_split");
       const auto parent = replicas_.find(config.parent);
       check_invariant(parent != replicas_.end() &&
@@ -46,7 +50,7 @@ void FollowerService::on_view() {
   std::erase_if(replicas_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first);
     return config == nullptr ||
-           (!config->has_replica(self) && config->loader != self && !copies_.contains(entry.first));
+           (!is_holder(*config) && config->loader != self && !copies_.contains(entry.first));
   });
   std::erase_if(sync_reply_times_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first.first);

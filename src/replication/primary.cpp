@@ -32,6 +32,9 @@ Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica,
 }
 
 void Primary::apply_config(const ShardConfig& config) {
+  if (config.frozen_holders != config_.frozen_holders) {
+    replacement_deadline_ = context_.get_time() + context_.get_detection_settings().lease;
+  }
   config_ = config;
   std::erase_if(followers_, [&](const auto& entry) {
     const Learner* learner = config.find_learner(entry.first);
@@ -53,7 +56,7 @@ void Primary::apply_config(const ShardConfig& config) {
 }
 
 void Primary::update_serving() {
-  // R98: a new entry would void the copies of the frozen holders.
+  // R98: a frozen holder may have a longer log, from which a new entry would diverge.
   if (!is_serving_ && !config_.is_pending && config_.frozen_holders.empty() &&
       std::ranges::all_of(followers_, [](const auto& entry) {
         return entry.second.is_started || !entry.second.is_counted;
@@ -196,8 +199,9 @@ void Primary::update_commit_index() {
     return;
   }
   const LogIndex previous_commit_index = replica_.get_commit_index();
-  LogIndex commit_index = replica_.get_last_index();
-  LogIndex retained_index = commit_index;
+  // R98: the frozen holders must have every committed entry.
+  LogIndex commit_index = config_.frozen_holders.empty() ? replica_.get_last_index() : previous_commit_index;
+  LogIndex retained_index = replica_.get_last_index();
   for (const auto& [node, follower] : followers_) {
     if (follower.is_counted) {
       commit_index = std::min(commit_index, follower.window.get_acknowledged());
@@ -299,28 +303,47 @@ void Primary::send_append(NodeId node, Follower& follower, std::vector<LogEntry>
 }
 
 // R6: a learner has no entry before its copy, so it can replace this primary only if no replica lacks one.
-void Primary::add_promotions(std::vector<Promotion>& promotions) const {
-  for (const Learner& learner : config_.learners) {
-    const Follower& follower = followers_.at(learner.node);
-    if (!follower.is_counted) {
-      continue;
-    }
-    Promotion promotion{.shard = config_.id, .version = config_.version, .learner = learner.node};
-    LogIndex required_index = replica_.get_commit_index();
-    for (const auto& [node, holder] : followers_) {
-      if (holder.is_counted) {
-        // That holder may be promoted first, by a request that did not name this learner.
-        required_index = std::max(required_index, holder.copy_index);
-        if (!holder.is_started || holder.window.get_acknowledged() < follower.copy_index) {
-          promotion.lagging_holders.push_back(node);
-        }
+std::optional<Promotion> Primary::make_promotion(NodeId learner) const {
+  const Follower& follower = followers_.at(learner);
+  if (!follower.is_counted) {
+    return std::nullopt;
+  }
+  Promotion promotion{.shard = config_.id, .version = config_.version, .learner = learner};
+  LogIndex required_index = replica_.get_commit_index();
+  for (const auto& [node, holder] : followers_) {
+    if (holder.is_counted) {
+      // That holder may be promoted first, by a request that did not name this learner.
+      required_index = std::max(required_index, holder.copy_index);
+      if (!holder.is_started || holder.window.get_acknowledged() < follower.copy_index) {
+        promotion.lagging_holders.push_back(node);
       }
     }
-    if (follower.window.get_acknowledged() >= required_index &&
-        (promotion.lagging_holders.empty() || context_.is_due(follower.lag_deadline))) {
-      promotions.push_back(std::move(promotion));
+  }
+  const bool is_ready = follower.window.get_acknowledged() >= required_index &&
+                        (promotion.lagging_holders.empty() || context_.is_due(follower.lag_deadline));
+  return is_ready ? std::optional(std::move(promotion)) : std::nullopt;
+}
+
+// R98: any promotion releases the frozen holders, so their replacements are promoted together. A copy that
+// outlasts `replacement_deadline_` stalls the shard no further, unless two replicas would be missing.
+void Primary::add_promotions(std::vector<Promotion>& promotions) const {
+  std::vector<Promotion> ready_promotions;
+  for (const Learner& learner : config_.learners) {
+    if (std::optional<Promotion> promotion = make_promotion(learner.node)) {
+      ready_promotions.push_back(std::move(*promotion));
     }
   }
+  if (!config_.frozen_holders.empty() &&
+      (config_.learners.empty() || ready_promotions.size() < config_.learners.size())) {
+    if (config_.replicas.size() + ready_promotions.size() + 1 < context_.get_settings().replica_count ||
+        !context_.is_due(replacement_deadline_)) {
+      return;
+    }
+    if (ready_promotions.empty()) {
+      ready_promotions.push_back({.shard = config_.id, .version = config_.version});
+    }
+  }
+  std::ranges::move(ready_promotions, std::back_inserter(promotions));
 }
 
 }  // namespace lifeline::detail

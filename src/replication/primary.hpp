@@ -113,6 +113,7 @@ class Primary {
   }
   void schedule_release(Urgency urgency);
   void update_serving();
+  [[nodiscard]] std::optional<Promotion> make_promotion(NodeId learner) const;
   void request_logs();
   void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count,
                     PollBudget& copy_budget);
@@ -135,6 +136,7 @@ class Primary {
   LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.
   LogIndex released_index_ = 0;        ///< Entries up to here are sent as soon as a follower's window allows.
   Time release_time_ = never;
+  Time replacement_deadline_ = never;  ///< R98: from then on, commits may resume with one replica missing.
 };
 
 }  // namespace lifeline::detail

@@ -39,11 +39,15 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
   std::map<ShardId, Change> changes;
   for (const Promotion& promotion : requests.promotions) {
     const ShardConfig* shard = next.find_shard(promotion.shard);
-    if (shard != nullptr && shard->version == promotion.version &&
-        shard->find_learner(promotion.learner) != nullptr &&
-        (promotion.lagging_holders.empty() ||
-         (std::ranges::all_of(promotion.lagging_holders, is_silent) &&
-          std::ranges::count(requests.evictions, promotion.learner, &Eviction::node) == 0))) {
+    if (shard == nullptr || shard->version != promotion.version) {
+      continue;
+    }
+    if (promotion.learner == NodeId::none) {
+      changes.try_emplace(promotion.shard);
+    } else if (shard->find_learner(promotion.learner) != nullptr &&
+               (promotion.lagging_holders.empty() ||
+                (std::ranges::all_of(promotion.lagging_holders, is_silent) &&
+                 std::ranges::count(requests.evictions, promotion.learner, &Eviction::node) == 0))) {
       Change& change = changes[promotion.shard];
       change.promoted_nodes.insert(promotion.learner);
       change.removed_nodes.insert(promotion.lagging_holders.begin(), promotion.lagging_holders.end());
@@ -57,7 +61,7 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
     std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
     if (replicas.size() >= std::min(replica_count, shard.replicas.size())) {
       shard.replicas = std::move(replicas);
-      shard.frozen_holders.clear();
+      shard.release_frozen_holders();
       std::erase_if(shard.learners,
                     [&](const Learner& learner) { return change.promoted_nodes.contains(learner.node); });
     }
@@ -121,13 +125,16 @@ void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
       // leaving.
       shard.replicas = {next.voters.front()};
       shard.learners.clear();
-    } else if (std::ranges::all_of(shard.replicas, is_evicted)) {
+    } else if (!shard.is_pending) {
       for (const NodeId replica : shard.replicas) {
-        if (!is_dead[replica]) {
+        if (is_evicted(replica) && !is_dead.at(replica)) {
           shard.frozen_holders.push_back(next.find_member(replica)->process.nonce);
         }
       }
-      shard.learners.clear();
+      if (!shard.replicas.empty() && std::ranges::all_of(shard.replicas, is_evicted)) {
+        shard.is_reviving = true;
+        shard.learners.clear();
+      }
     }
     std::erase_if(shard.replicas, is_evicted);
     std::erase_if(shard.learners, [&](const Learner& learner) { return is_evicted(learner.node); });
@@ -156,28 +163,30 @@ void apply_joins(View& next, const View& view, const ViewRequests& requests) {
   for (const Member& member : view.members) {
     new_processes.erase(member.process.nonce);
   }
-  std::unordered_map<ProcessNonce, NodeId> joiner_ids;
   for (const auto& [nonce, process] : new_processes) {
     next.last_node_id = NodeId{to_number(next.last_node_id) + 1};
     // R152: a leaver without a replica could be removed before it learns of its admission.
     next.members.push_back({.id = next.last_node_id,
                             .process = process,
                             .is_leaving = process.has_notice && view.list_frozen_holders().contains(nonce)});
-    joiner_ids[nonce] = next.last_node_id;
   }
-  // R12, R98: the processes of the last in-sync set become replicas again. No entry has been appended since
-  // their eviction.
+}
+
+/// R12, R98: the frozen holders become replicas again. No primary has begun to serve since the first of their
+/// evictions, so their logs are prefixes of one another.
+void revive_shards(View& next) {
   for (ShardConfig& shard : next.shards) {
+    if (!shard.is_reviving) {
+      continue;
+    }
     for (const ProcessNonce nonce : std::exchange(shard.frozen_holders, {})) {
-      if (joiner_ids.contains(nonce)) {
-        shard.replicas.push_back(joiner_ids[nonce]);
+      if (const Member* holder = next.find_process(nonce)) {
+        shard.replicas.push_back(holder->id);
       } else {
         shard.frozen_holders.push_back(nonce);
       }
     }
-    if (shard.replicas.size() > 1) {
-      shard.frozen_holders.clear();
-    }
+    shard.is_reviving = !shard.frozen_holders.empty();
   }
 }
 
@@ -317,6 +326,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
   apply_joins(next, view, requests);
+  revive_shards(next);
   apply_splits(next, requests.sealed_shards);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);

@@ -35,7 +35,8 @@ MemoryUsages measure_candidates(const View& view, const std::set<NodeId>& link_e
 NodeId choose_relay(const View& view, const ShardConfig& shard, const ShardConfig& previous,
                     const MemoryUsages& candidates) {
   auto nodes = std::views::keys(candidates) | std::views::filter([&](NodeId id) {
-                 return candidates.at(id).has_room(shard.memory_bytes, previous.find_learner(id) != nullptr);
+                 return !shard.has_frozen_holder(view.find_member(id)->process.nonce) &&
+                        candidates.at(id).has_room(shard.memory_bytes, previous.find_learner(id) != nullptr);
                });
   const auto best = std::ranges::min_element(nodes, {}, [&](NodeId id) {
     return std::tuple(previous.find_learner(id) == nullptr, view.find_member(id)->is_leaving,

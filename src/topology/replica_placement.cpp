@@ -167,7 +167,7 @@ class TargetSelector {
       std::erase(others, member);
       const auto is_eligible = [&](const Candidate& candidate) {
         return !silent_nodes.contains(candidate.id) && !contains(others, &candidate) &&
-               has_room(shard, candidate) &&
+               can_hold(shard, candidate) &&
                (FailureDomains::count_conflicts(candidate, others).front() < others.size() ||
                 domains_.is_well_spread(candidate, others));
       };
@@ -283,7 +283,7 @@ class TargetSelector {
   [[nodiscard]] bool can_add(const ShardConfig& shard, const Candidate& candidate,
                              const Selection& target) const {
     return !contains(target, &candidate) && domains_.is_well_spread(candidate, target) &&
-           has_room(shard, candidate);
+           can_hold(shard, candidate);
   }
 
   /// Returns the first of `candidates` that form a target set, or a part of one.
@@ -316,9 +316,11 @@ class TargetSelector {
     return target;
   }
 
-  [[nodiscard]] bool has_room(const ShardConfig& shard, const Candidate& candidate) const {
-    return candidate.id == shard.owner ||
-           get_usage(&candidate).has_room(shard.memory_bytes, is_holder(shard, candidate.id));
+  /// R98: as a learner, a frozen holder would delete what may be the last copy.
+  [[nodiscard]] bool can_hold(const ShardConfig& shard, const Candidate& candidate) const {
+    return !shard.has_frozen_holder(candidate.member->process.nonce) &&
+           (candidate.id == shard.owner ||
+            get_usage(&candidate).has_room(shard.memory_bytes, is_holder(shard, candidate.id)));
   }
 
   [[nodiscard]] const Candidate* find_preferred(const ShardConfig& shard, const std::vector<NodeId>& nodes,
@@ -369,7 +371,7 @@ class TargetSelector {
   [[nodiscard]] const Candidate* find_member_in_shortage(const ShardConfig& shard,
                                                          const Selection& target) const {
     if (const Candidate* candidate = find_holder_first(shard, [&](const Candidate& other) {
-          return !contains(target, &other) && has_room(shard, other);
+          return !contains(target, &other) && can_hold(shard, other);
         })) {
       return candidate;
     }
@@ -387,9 +389,11 @@ class TargetSelector {
       return replica;
     }
     // All replicas are leaving, so the shard must go somewhere.
-    return &*std::ranges::min_element(domains_.get_candidates(), {}, [&](const Candidate& other) {
-      return std::pair(!is_holder(shard, other.id), get_usage(&other).get_pressure(shard.memory_bytes));
-    });
+    const Candidate& best =
+        *std::ranges::min_element(domains_.get_candidates(), {}, [&](const Candidate& other) {
+          return std::pair(!is_holder(shard, other.id), get_usage(&other).get_pressure(shard.memory_bytes));
+        });
+    return shard.has_frozen_holder(best.member->process.nonce) ? nullptr : &best;
   }
 
   const View& view_;
@@ -419,11 +423,11 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
   shard.learners = std::move(learners);
 }
 
-/// R98: lets a revived shard serve on its one replica if it can get no second one, or if a snapshot cannot
+/// R98: lets a shard commit on an incomplete set if it can get no further replica, or if a snapshot cannot
 /// wait for that.
 void release_frozen_holders(ShardConfig& shard, bool is_evacuating) {
   if (!shard.replicas.empty() && (shard.learners.empty() || is_evacuating)) {
-    shard.frozen_holders.clear();
+    shard.release_frozen_holders();
   }
 }
 

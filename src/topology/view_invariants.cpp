@@ -14,9 +14,9 @@ void check_holders(const View& next, const ShardConfig& shard) {
   for (const NodeId id : holders) {
     check_invariant(next.find_member(id) != nullptr && std::ranges::count(holders, id) == 1,
                     "the replicas and learners of a shard are distinct members");
+    check_invariant(!shard.has_frozen_holder(next.find_member(id)->process.nonce),
+                    "a frozen holder is neither a replica nor a learner");
   }
-  check_invariant(shard.replicas.size() <= 1 || shard.frozen_holders.empty(),
-                  "a shard with frozen holders has at most one replica");
   check_invariant(shard.is_unloaded ? holders.empty() : shard.loader == NodeId::none,
                   "an unloaded shard has no replica, and a loaded one no loader");
   if (shard.kind == ShardKind::tasks && shard.owner != NodeId::none) {
@@ -26,16 +26,18 @@ void check_holders(const View& next, const ShardConfig& shard) {
   }
 }
 
-void check_successor(const ShardConfig& previous, const ShardConfig& shard) {
+void check_successor(const View& next, const ShardConfig& previous, const ShardConfig& shard) {
   check_invariant(shard.kind == previous.kind, "a shard keeps its kind");
   check_invariant(!previous.is_retiring() || shard.is_retiring(), "a retiring shard never gets an owner");
   check_invariant(previous.is_pending || !shard.is_pending, "only a new shard becomes pending");
   check_invariant(
-      previous.replicas.empty() || !previous.frozen_holders.empty() || shard.is_pending ||
-          std::ranges::all_of(
-              shard.replicas,
-              [&](NodeId id) { return previous.has_replica(id) || previous.find_learner(id) != nullptr; }),
-      "a new replica of an available shard was its learner");
+      previous.replicas.empty() || shard.is_pending ||
+          std::ranges::all_of(shard.replicas,
+                              [&](NodeId id) {
+                                return previous.has_replica(id) || previous.find_learner(id) != nullptr ||
+                                       previous.has_frozen_holder(next.find_member(id)->process.nonce);
+                              }),
+      "a new replica of an available shard was its learner or frozen holder");
 }
 
 }  // namespace
@@ -55,7 +57,7 @@ void check_planned_view(const View& view, const View& next) {
   for (const ShardConfig& shard : next.shards) {
     check_holders(next, shard);
     if (const ShardConfig* previous = view.find_shard(shard.id)) {
-      check_successor(*previous, shard);
+      check_successor(next, *previous, shard);
     } else {
       check_invariant(shard.id >= view.next_shard_id, "a shard id is never reused");
       check_invariant(shard.parent == ShardId::none ||

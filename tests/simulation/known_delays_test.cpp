@@ -153,16 +153,6 @@ class KnownDelays : public Scenario {
     return get_cluster().get_time() - start_time;
   }
 
-  /// A replica of a shard pauses for 8 s, and the other two crash `crash_delay` after its eviction.
-  RunStatus crash_replicas_after_eviction(Duration crash_delay) {
-    const ProcessList replicas = start_run_and_select_replicas();
-    get_faults().pause_processes({replicas.front()}, 8s);
-    wait_for_eviction(*replicas.front());
-    get_cluster().run_for(crash_delay);
-    get_faults().crash_processes({replicas.at(1), replicas.at(2)}, CloseMode::silent);
-    return finish_run();
-  }
-
   /// Eight nodes get links of `bytes_per_second`, and a client inserts 4 MiB. Returns the share of
   /// the capacity of those links that their echoes take in the next 10 s.
   double measure_echo_share(double bytes_per_second) {
@@ -263,15 +253,6 @@ TEST_P(KnownDelays, EvictionDuringAStalledCopyToARelayTakesAtMostTwoLeases) {
   const Duration latency = measure_eviction_latency(8s);
   ASSERT_EQ(finish_run(), RunStatus::finished);
   expect_known_issue(latency > 2 * get_settings().job.lease, "the eviction waits two leases for the copy");
-}
-
-TEST_P(KnownDelays, CrashesAfterTheReplacementOfAnEvictedReplicaLoseNoShard) {
-  EXPECT_EQ(crash_replicas_after_eviction(2s), RunStatus::finished);
-}
-
-TEST_P(KnownDelays, ReplicaThatWasEvictedFirstRevivesItsShard) {
-  expect_known_issue(crash_replicas_after_eviction(0s) == RunStatus::lost,
-                     "the evicted replica may lack committed entries, so the job restarts");
 }
 
 TEST_P(KnownDelays, LinkTestsDoNotSaturateFastLinks) {

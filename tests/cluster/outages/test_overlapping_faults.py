@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from processes import wait_until
 
 REGISTER_COUNT = 64
@@ -136,3 +138,19 @@ def test_staying_voter_falls_silent_while_most_nodes_leave(cluster, network, sta
         node.assert_exit_code(0)
     cluster.signal_nodes([silent_node], signal.SIGCONT)
     assert_first_run_has_registers(cluster, start_client, staying_nodes)
+
+
+@pytest.mark.parametrize("crash_time_s", [1.7, 1.9, 2.1])
+def test_replica_that_is_evicted_first_outlives_the_other_two(cluster, search, start_client, crash_time_s):
+    """The eviction comes about one lease, 2 s, after the pause. The crashes close no connection until then."""
+    nodes = search.start_job(7)
+    write_registers(start_client())
+    live_replica, *victims = select_object_replicas(cluster, nodes)
+    live_replica.send_signal(signal.SIGSTOP)
+    time.sleep(crash_time_s)
+    cluster.signal_nodes(victims, signal.SIGSTOP)
+    cluster.wait_for_members(node for node in nodes if node not in (live_replica, *victims))
+    cluster.kill_nodes(victims)
+    live_replica.send_signal(signal.SIGCONT)
+    assert_registers(start_client())
+    search.finish_job(victims, run_count=1)

@@ -150,22 +150,29 @@ TEST(Planner, IgnoresAPromotionForAnEarlierVersion) {
   EXPECT_FALSE(cluster.get_view().shards[0].has_replica(NodeId{2}));
 }
 
-TEST(Planner, OnlyALiveProcessOfTheLastInSyncSetRevivesAShard) {
-  PlannedCluster cluster;
-  cluster.join_nodes(19);
-  cluster.settle_view();
-  const View before = cluster.get_view();
-  const std::vector<NodeId>& replicas = before.shards[0].replicas;
-  cluster.apply_requests({.evictions = {{.node = replicas[0]}}});
-  cluster.apply_requests({.evictions = {{.node = replicas[1]}, {.node = replicas[2], .is_dead = true}}});
-  const auto rejoin_node = [&](NodeId id) {
-    const ProcessInfo& process = before.find_member(id)->process;
-    cluster.apply_requests({.joins = {{process.nonce, process}}});
-  };
-  rejoin_node(replicas[0]);
-  EXPECT_TRUE(cluster.get_view().shards[0].replicas.empty());
-  rejoin_node(replicas[1]);
-  EXPECT_EQ(cluster.get_view().shards[0].replicas, std::vector{cluster.get_view().last_node_id});
+TEST(Planner, OnlyALiveProcessWithAllCommittedEntriesRevivesAShard) {
+  for (const bool has_resumed_commits : {false, true}) {
+    PlannedCluster cluster;
+    cluster.join_nodes(19);
+    cluster.settle_view();
+    const View before = cluster.get_view();
+    const std::vector<NodeId>& replicas = before.shards[0].replicas;
+    cluster.apply_requests({.evictions = {{.node = replicas[0]}}});
+    if (has_resumed_commits) {
+      ViewRequests requests;
+      requests.promotions.insert({.shard = root_shard, .version = cluster.get_view().shards[0].version});
+      cluster.apply_requests(requests);
+    }
+    cluster.apply_requests({.evictions = {{.node = replicas[1]}, {.node = replicas[2], .is_dead = true}}});
+    const auto is_replica_after_join = [&](NodeId id) {
+      const ProcessInfo& process = before.find_member(id)->process;
+      cluster.apply_requests({.joins = {{process.nonce, process}}});
+      return cluster.get_view().shards[0].has_replica(cluster.get_view().last_node_id);
+    };
+    EXPECT_FALSE(is_replica_after_join(replicas[2]));
+    EXPECT_EQ(is_replica_after_join(replicas[0]), !has_resumed_commits);
+    EXPECT_TRUE(is_replica_after_join(replicas[1]));
+  }
 }
 
 class SilentBackups : public testing::Test {
@@ -372,7 +379,7 @@ TEST(ViewInvariants, RefuseEachFaultyPlan) {
       [](View& next) { next.members.back().task_shard = ShardId::none; },
       [](View& next) { next.shards.front().replicas.push_back(NodeId{3}); },
       [](View& next) { next.shards.front().learners.push_back({.node = NodeId{1}}); },
-      [](View& next) { next.shards.front().frozen_holders.push_back(ProcessNonce{3}); },
+      [](View& next) { next.shards.front().frozen_holders.push_back(next.members.front().process.nonce); },
       [](View& next) { std::ranges::reverse(next.shards.front().replicas); },
       [](View& next) { next.get_shard(retiring_shard).kind = ShardKind::objects; },
       [](View& next) {
