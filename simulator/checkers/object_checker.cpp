@@ -92,6 +92,9 @@ void record_reply(JobClients& job, std::size_t index, const Call& call, bool is_
   } else if (call.status == CallStatus::not_found) {
     // Equivalent to a read of the initial value, which is stale if an update has completed.
     entry = {.object = entry.object, .invocation_ns = entry.invocation_ns, .reply_ns = get_history_time(job)};
+  } else if (call.status == CallStatus::uncommitted_update) {
+    // It must have no effect, like an unanswered read.
+    entry = {.object = entry.object, .invocation_ns = entry.invocation_ns};
   } else if (call.status == CallStatus::unknown_session && job.first_checked_index == 0) {
     job.has_lost_session = true;
   }
@@ -108,7 +111,7 @@ ObjectChecker::ObjectChecker(Cluster& cluster, const FaultBudget& budget, std::s
   }
   while (job_->clients.size() < 2) {
     job_->name_seed = cluster.get_settings().seed;
-    job_->clients.emplace_back(cluster);
+    job_->clients.emplace_back(cluster, job_->clients.size() + 1);
   }
 }
 
@@ -162,12 +165,15 @@ void ObjectChecker::start_operations() {
   const std::vector<Process*>& processes = cluster_->get_live_processes();
   if (call_count_ < max_call_count && !processes.empty()) {
     CallPointer call = make_recorded_call(false);
+    repetitions_.watch_client_call(*call);
     client_calls_.emplace_back(cluster_->get_time(), call);
     job_->clients[random.draw_bits() % job_->clients.size()].submit_call(std::move(call));
     Process& process = *processes[random.draw_bits() % processes.size()];
     if (process.get_state() == ProcessState::running &&
         process.get_workers().get_load().busy_worker_count > 0) {
-      process.get_objects().get_access().start_call(make_recorded_call(true), false);
+      const CallPointer task_call = make_recorded_call(true);
+      repetitions_.watch_task_call(*task_call, process);
+      process.get_objects().get_access().start_call(task_call, false);
     }
   }
   check_client_progress();
@@ -232,9 +238,13 @@ void ObjectChecker::check_final_objects(const View& view) const {
             (call->status == CallStatus::ok && decode<std::int64_t>(call->result) >= acknowledged_value),
         "durability", "integer {} ends below {}, which a client has seen", index, acknowledged_value);
   }
+  const std::optional<std::int64_t> repeatable_operand = repetitions_.find_uncommitted_operand(reader);
   if (!reader.is_complete()) {
     return;
   }
+  check_property(!repeatable_operand, "repeated update",
+                 "a client has overwritten update_min({}) of a task that was rolled back",
+                 repeatable_operand.value_or(0));
   const Workload& workload = cluster_->get_settings().workload;
   const std::optional<std::int64_t> optimum = find_best_solution(workload.get_all_tasks(), workload);
   for (const std::optional<std::int64_t>& best_result : best_results) {

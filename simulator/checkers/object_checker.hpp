@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checkers/history_checker.hpp"
+#include "checkers/repetition_checker.hpp"
 #include "faults/fault_budget.hpp"
 #include "model/model_client.hpp"
 
@@ -60,6 +61,7 @@ class ObjectChecker final : public Observer {
   Cluster* cluster_;
   const FaultBudget* budget_;
   std::shared_ptr<JobClients> job_;
+  RepetitionChecker repetitions_{*cluster_};
   Duration interval_{};
   std::size_t call_count_ = 0;
   std::deque<std::pair<Time, CallPointer>> client_calls_;  ///< With their start times, oldest first.

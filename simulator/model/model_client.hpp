@@ -8,7 +8,11 @@ namespace lifeline::detail::simulator {
 /// An external client: the production ClientSession on an endpoint of the simulated network.
 class ModelClient final : private Environment, private NetworkListener {
  public:
-  explicit ModelClient(Cluster& cluster) { attach_to_run(cluster); }
+  static constexpr Duration update_timeout = 4s;
+
+  explicit ModelClient(Cluster& cluster, ClientId id = 0) : session_(*this, false, id, update_timeout) {
+    attach_to_run(cluster);
+  }
 
   /// Moves the client, with its pending calls, to another run. The time of the previous one must stand still.
   void attach_to_run(Cluster& cluster);
@@ -29,7 +33,7 @@ class ModelClient final : private Environment, private NetworkListener {
   EndpointIndex endpoint_ = 0;
   Duration clock_offset_{};  ///< The time of each run starts at 0.
   Time poll_time_{};
-  ClientSession session_{*this, false};
+  ClientSession session_;
   Time timer_time_ = never;
 };
 

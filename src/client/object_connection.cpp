@@ -13,7 +13,9 @@ constexpr Duration directory_interval = std::chrono::milliseconds(50);
 }  // namespace
 
 ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool is_monitor)
-    : location_(std::move(location)), timeout_(timeout), session_(*this, is_monitor) {
+    : location_(std::move(location)),
+      timeout_(timeout),
+      session_(*this, is_monitor, generate_nonce(), timeout) {
   io_context_.get_executor().on_work_started();
   session_.add_contacts(location_.seeds);
   if (location_.token) {

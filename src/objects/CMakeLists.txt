@@ -30,6 +30,7 @@ lifeline_add_layer(objects
     object_store_marks.cpp
     object_store_references.cpp
     object_store_set_up.cpp
+    object_store_uncommitted.cpp
     object_table.cpp
     operation.cpp
     packed_updates.cpp
@@ -43,8 +44,10 @@ lifeline_add_layer(objects
     shard_log.cpp
     state_traits.cpp
     type_registry.cpp
+    uncommitted_updates.cpp
     update_combiner.cpp
     update_forwarder.cpp
+    update_retrier.cpp
     word_store.cpp
     worker_access.cpp
   DEPENDS lifeline_values external_xxhash)

@@ -30,10 +30,12 @@ bool is_renewal(const ObjectRequest& request) {
 
 }  // namespace
 
-ClientSession::ClientSession(Environment& environment, bool is_monitor)
+ClientSession::ClientSession(Environment& environment, bool is_monitor, ClientId id, Duration update_timeout)
     : environment_(environment),
       is_monitor_(is_monitor),
-      router_({.is_client = true, .is_monitor = is_monitor}, *this) {}
+      router_(
+          {.is_client = true, .is_monitor = is_monitor, .client_id = id, .update_timeout = update_timeout},
+          *this) {}
 
 void ClientSession::add_contacts(const std::vector<Address>& addresses) {
   for (const Address& address : addresses) {

@@ -13,7 +13,8 @@ namespace lifeline::detail {
 /// that it talks to send it the routes and further contacts of every view, so it outlives all of them.
 class ClientSession final : private RequestSender {
  public:
-  ClientSession(Environment& environment, bool is_monitor);
+  /// An update waits for the commit of a task for up to `update_timeout` (R220).
+  ClientSession(Environment& environment, bool is_monitor, ClientId id, Duration update_timeout);
 
   void add_contacts(const std::vector<Address>& addresses);
   [[nodiscard]] const std::deque<Address>& get_contacts() const { return contacts_; }

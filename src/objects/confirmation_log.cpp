@@ -28,6 +28,13 @@ void ConfirmationLog::add_read(const ObjectAddress& address, TypeId type, BytesV
   get_entry(address, type).read_value_key = get_value_key(type, state);
 }
 
+void ConfirmationLog::add_unconfirmed_call(const Call& call, bool is_listed) {
+  const auto [opcode, operand] = find_task_update(make_operation(call)).value();
+  const std::scoped_lock lock(mutex_);
+  Encoder(get_entry(call.key.address, call.type).update_confirmations)
+      .write(UpdateConfirmation{is_listed, {opcode, is_listed ? operand : BytesView()}});
+}
+
 void ConfirmationLog::clear() {
   const std::scoped_lock lock(mutex_);
   entries_.clear();
@@ -50,6 +57,9 @@ bool ConfirmationLog::take_updates(Bytes& batch) {
       const bool is_record = is_record_type(entry.type);
       append(is_record ? Opcode::combine : Opcode::confirm_value, *entry.stored_value);
       confirms_record |= is_record;
+    }
+    if (!entry.update_confirmations.empty()) {
+      append(Opcode::confirm_updates, entry.update_confirmations);
     }
     if (entry.read_value_key) {
       append(Opcode::note_provisional_read,

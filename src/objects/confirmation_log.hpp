@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "objects/provisional_update.hpp"
+#include "objects/uncommitted_updates.hpp"
 
 namespace lifeline::detail {
 
@@ -16,6 +17,8 @@ class ConfirmationLog {
   /// `has_changed_object` is true if the home has stated that it did not have this value before.
   void add_update(const ObjectAddress& address, TypeId type, BytesView operand, bool has_changed_object);
   void add_read(const ObjectAddress& address, TypeId type, BytesView state);
+  /// R220: `call` has got the status `needs_confirmation`.
+  void add_unconfirmed_call(const Call& call, bool is_listed);
 
   /// Appends the entries to a batch of deferred updates, and clears them. Returns whether they confirm the
   /// value of a record.
@@ -31,6 +34,7 @@ class ConfirmationLog {
     TypeId type = 0;
     std::optional<Bytes> stored_value;
     std::optional<std::uint64_t> read_value_key;
+    Bytes update_confirmations;  ///< The argument of Opcode::confirm_updates.
   };
 
   Entry& get_entry(const ObjectAddress& address, TypeId type);

@@ -64,6 +64,7 @@ struct ObjectRequest {
   /// Not 0 if the sender of a `read_only` batch sends a TermQuery to each backup of this version of the
   /// shard.
   Epoch queried_version = 0;
+  std::optional<ClientId> client_id;  ///< In the batches of a client.
   SharedBytes operations;
   /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
   std::vector<std::uint32_t> failed_indices;

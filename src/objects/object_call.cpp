@@ -44,8 +44,13 @@ constexpr std::array status_texts{
         "a task has read a value from a snapshot of format version 1, which does not record whether the "
         "task that stored it has committed. If the result does not depend on which task stored a value, "
         "use `read_uncommitted` and resume the job; otherwise start it again"},
+    StatusText{"needs_confirmation", "the task that made the update has not committed"},
+    StatusText{"uncommitted_update",
+               "the operation has changed nothing: until the client's timeout, a task that has updated the "
+               "object did not commit, and its repetition would undo the operation. Try again once that task "
+               "or its round has ended"},
 };
-static_assert(status_texts.size() == to_number(CallStatus::version_1_provisional) + 1);
+static_assert(status_texts.size() == to_number(CallStatus::uncommitted_update) + 1);
 
 }  // namespace
 

@@ -95,6 +95,7 @@ BatchResults make_batch_results(Bytes results, std::size_t last_offset, const Ba
 
 LoggedRequest make_logged_batch(const ObjectRequest& request, const BatchResults& results) {
   return {.session = request.session,
+          .client_id = request.client_id.value_or(0),
           .lowest_outstanding = request.lowest_outstanding,
           .extent = results.extent,
           .failed_indices = request.failed_indices,
@@ -117,6 +118,7 @@ void ObjectState::close_sessions(const Predicate& is_closed) {
     if (is_erased) {
       reply_bytes_ -= count_bytes(entry.second.replies);
       log_.erase_session(entry.first);
+      reply_queue_.remove_session(entry.first);
     }
     return is_erased;
   });
@@ -189,7 +191,10 @@ bool ObjectState::replay_record(const ClientLogRecord& record, SnapshotId snapsh
 // The log lacks expiries, so a replay may keep a session for longer.
 void ObjectState::expire_sessions() {
   for (auto& [id, session] : sessions_) {
-    ++session.idle_interval_count;
+    // A sender that still waits has retried since the previous expiry.
+    if (++session.idle_interval_count > 1) {
+      reply_queue_.remove_session(id);
+    }
   }
   close_sessions([is_full = reply_bytes_ >= max_kept_reply_bytes](SessionId /*id*/, const Session& session) {
     const bool delays_updates = is_full && count_bytes(session.replies) >= large_reply_size;
@@ -280,6 +285,17 @@ void ObjectState::release_replies(Session& session, std::uint64_t sequence) {
   }
 }
 
+void ObjectState::ReplyQueue::add_session(SessionId session) {
+  if (std::ranges::count(sessions, session) == 0) {
+    sessions.push_back(session);
+  }
+}
+
+void ObjectState::ReplyQueue::remove_session(SessionId session) {
+  is_first_overtaken = is_first_overtaken && !is_first(session);
+  std::erase(sessions, session);
+}
+
 OperationResult ObjectState::execute_operation(const ObjectRequest& request, Operation operation) {
   if (request.kind == ObjectRequest::Kind::read_only) {
     return store_.execute_unreplicated(operation, true);
@@ -287,8 +303,21 @@ OperationResult ObjectState::execute_operation(const ObjectRequest& request, Ope
   if (operation.set_up_step != 0 && !request.client) {
     return store_.execute_set_up_step(operation, request.phase_index);
   }
-  operation.max_update_result_size = reply_bytes_ >= max_kept_reply_bytes ? large_reply_size : SIZE_MAX;
-  return request.client ? store_.execute_client_operation(operation) : store_.execute_operation(operation);
+  const bool is_overtaken = reply_queue_.is_first_overtaken && reply_queue_.is_first(request.session);
+  operation.max_update_result_size =
+      reply_bytes_ >= max_kept_reply_bytes && !is_overtaken ? large_reply_size : SIZE_MAX;
+  const OperationResult result =
+      request.client ? store_.execute_client_operation(operation, request.client_id.value_or(0))
+                     : store_.execute_task_operation(operation, request.phase_index);
+  if (result.status == CallStatus::reply_full) {
+    reply_queue_.add_session(request.session);
+  } else {
+    reply_queue_.remove_session(request.session);
+    reply_queue_.is_first_overtaken |= !reply_queue_.sessions.empty() &&
+                                       result.bytes.size() > large_reply_size &&
+                                       store_.has_result_of_update();
+  }
+  return result;
 }
 
 BatchResults ObjectState::execute_batch(const ObjectRequest& request) {
@@ -340,7 +369,7 @@ BatchResults ObjectState::replay_batch(const LoggedRequest& request, const Batch
     if (index < extent.result_count) {
       operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, index++);
       last_offset = results.size();
-      Encoder(results).write(store_.execute_client_operation(operation));
+      Encoder(results).write(store_.execute_client_operation(operation, request.client_id));
     }
   });
   return make_batch_results(std::move(results), last_offset, extent);
@@ -393,7 +422,7 @@ void ObjectState::apply_capture(SnapshotId snapshot) {
 std::unique_ptr<StateCapture> ObjectState::capture_state() {
   return std::make_unique<ObjectStateCapture>(
       encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()},
-             log_.get_record_count()),
+             log_.get_record_count(), reply_queue_),
       std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
 }
 
@@ -407,7 +436,10 @@ void ObjectState::restore_piece(BytesView piece) {
     if (header.version == 0 || header.version > format_version) {
       throw DecodeError("the object shard has an unknown format version");
     }
-    log_.set_record_count(header.version == 1 ? 0 : decoder.read<std::uint64_t>());
+    if (header.version > 1) {
+      log_.set_record_count(decoder.read<std::uint64_t>());
+      reply_queue_ = decoder.read<ReplyQueue>();
+    }
     last_session_ = header.last_session;
     unrestored_session_count_ = header.session_count;
   } else if (*unrestored_session_count_ > 0) {

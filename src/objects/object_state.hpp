@@ -71,6 +71,19 @@ class ObjectState {
   };
 
  private:
+  /// R82: the sessions whose next update waits for the memory of its result, oldest first. Senders only poll,
+  /// so busy ones can take all memory that is freed. The first session may then exceed the limit.
+  struct ReplyQueue {
+    std::vector<SessionId> sessions;
+    bool is_first_overtaken = false;
+
+    [[nodiscard]] bool is_first(SessionId session) const {
+      return !sessions.empty() && sessions.front() == session;
+    }
+    void add_session(SessionId session);
+    void remove_session(SessionId session);
+  };
+
   template <typename Predicate>
   void close_sessions(const Predicate& is_closed);
   /// Logs `logged` if `request` is a client's.
@@ -90,6 +103,7 @@ class ObjectState {
   ObjectStore store_;
   ShardLog log_;
   std::map<SessionId, Session> sessions_;
+  ReplyQueue reply_queue_;
   SessionId last_session_ = 0;
   std::uint64_t reply_bytes_ = 0;
   std::optional<std::uint64_t> unrestored_session_count_;

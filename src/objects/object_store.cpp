@@ -132,6 +132,11 @@ std::optional<StoredObject> ObjectStore::find_object(const ObjectKey& key) const
   return group == groups_.end() ? std::nullopt : group->second.find_object(key.address);
 }
 
+bool ObjectStore::has_objects(std::uint64_t group) const {
+  const auto entry = groups_.find(group);
+  return entry != groups_.end() && entry->second.get_size().object_count > 0;
+}
+
 template <typename Function>
 void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
   const auto [entry, is_new] = groups_.try_emplace(group, group == set_up_group ? HashRange{} : range_);
@@ -148,7 +153,7 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
 
 // No result for a client depends on the three excluded groups.
 std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) const {
-  if (!stamps_.is_recording() || is_client_operation_ || key.group == set_up_group ||
+  if (!stamps_.is_recording() || client_opcode_ || key.group == set_up_group ||
       key.group == provisional_read_group || key.group == held_update_group) {
     return std::nullopt;
   }
@@ -202,6 +207,7 @@ bool ObjectStore::is_brief_operation(const Operation& operation) const {
     case Opcode::get_or_insert:
     case Opcode::destroy:
     case Opcode::bind:
+    case Opcode::resume_calls:
       break;
     case Opcode::compare_exchange:
       if (find_operation(operation.type, Opcode::encode_key) != nullptr) {
@@ -238,7 +244,12 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
   }
   const std::optional<StoredObject> object = key.group == 0 ? find_object(key) : std::nullopt;
   const bool is_watched = object && object->is_watched;
-  if (object && object->state != state) {
+  has_changed_state_ = !object || object->state != state;
+  if (object && has_changed_state_) {
+    if (client_opcode_ &&
+        load_uncommitted_updates(key.address).may_undo_update(type, *client_opcode_, state)) {
+      return CallStatus::uncommitted_update;
+    }
     if (is_watched) {
       changed_records_.insert(key.address);
     }
@@ -283,6 +294,9 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   if (object != nullptr && object->type == home_record_type) {
     return {CallStatus::has_home, object->state};
   }
+  if (operation.opcode == Opcode::resume_calls) {
+    return {};
+  }
   if (object != nullptr && operation.type != 0 && !is_same_type(operation.type, object->type)) {
     return {CallStatus::type_mismatch};
   }
@@ -312,14 +326,6 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     result_ = "the exception is not derived from std::exception";
   }
   return {CallStatus::operation_failed, result_};
-}
-
-// The flag stays set after a std::bad_alloc, which ends the process.
-OperationResult ObjectStore::execute_client_operation(const Operation& operation) {
-  is_client_operation_ = true;
-  const OperationResult result = execute_operation(operation);
-  is_client_operation_ = false;
-  return result;
 }
 
 OperationResult ObjectStore::execute_unreplicated(const Operation& operation, bool is_read_only) {
@@ -374,6 +380,9 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       return execute_provisional_update(operation, object);
     case Opcode::confirm_value:
       confirm_value(operation);
+      return {};
+    case Opcode::confirm_updates:
+      confirm_updates(operation);
       return {};
     case Opcode::note_provisional_read:
       note_provisional_read(operation);

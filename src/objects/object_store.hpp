@@ -11,6 +11,7 @@
 #include "objects/constant_references.hpp"
 #include "objects/object_table.hpp"
 #include "objects/provisional_update.hpp"
+#include "objects/uncommitted_updates.hpp"
 #include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
@@ -30,8 +31,13 @@ class ObjectStore {
   /// std::bad_alloc, which may affect one replica only and so cannot be a result.
   OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
 
-  /// Like execute_operation(), but sets no stamp, because the client log holds `operation`.
-  OperationResult execute_client_operation(const Operation& operation);
+  /// Like execute_operation(), but sets no stamp, because the client log holds `operation`. Returns
+  /// `uncommitted_update`, without effect, if a repeated task could undo the operation (R220).
+  OperationResult execute_client_operation(const Operation& operation, ClientId client);
+
+  /// Like execute_operation(), for a task of phase `phase_index`. Returns `needs_confirmation` for an update
+  /// that R220 tracks.
+  OperationResult execute_task_operation(const Operation& operation, std::uint64_t phase_index);
 
   [[nodiscard]] const ChangeStamps& get_stamps() const { return stamps_; }
   [[nodiscard]] ChangeStamps& get_stamps() { return stamps_; }
@@ -59,10 +65,11 @@ class ObjectStore {
   /// Whether execute_set_up_step() would execute `operation`.
   [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
-  /// Returns the phase of the recorded steps, if they have at least `min_byte_count`.
+  /// Returns the phase of the recorded steps, if they have at least `min_byte_count`, or if tasks of that
+  /// phase have uncommitted updates.
   [[nodiscard]] std::optional<std::uint64_t> find_set_up_phase(std::uint64_t min_byte_count) const;
 
-  /// Frees the recorded steps if they belong to a phase before `phase_index`.
+  /// Frees the recorded steps and the uncommitted updates if they belong to a phase before `phase_index`.
   void advance_set_up_phase(std::uint64_t phase_index);
 
   /// Applies a batch of deferred updates. They have no caller, so an error is kept for get_failure().
@@ -124,6 +131,10 @@ class ObjectStore {
   static constexpr std::uint64_t budget_group = 8;        ///< See object_store_accumulators.cpp.
   static constexpr std::uint64_t held_update_group = 10;  ///< For each object, a plain batch of its updates.
 
+  static constexpr std::uint64_t uncommitted_group = 12;  ///< The UncommittedUpdates of each object.
+  static constexpr std::uint64_t refused_client_group =
+      14;  ///< For each object, a vector of ClientId (R221).
+
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);
@@ -136,7 +147,8 @@ class ObjectStore {
   OperationResult execute_deferred_update(const Operation& operation);
 
   struct Summary {
-    std::uint64_t set_up_phase_index = 0;  ///< The phase whose steps are recorded.
+    std::uint64_t set_up_phase_index =
+        0;  ///< The phase of the recorded steps and of the uncommitted updates.
     std::uint64_t home_record_count = 0;
     std::string failure;
   };
@@ -149,10 +161,12 @@ class ObjectStore {
   };
 
   [[nodiscard]] std::optional<StoredObject> find_object(const ObjectKey& key) const;
+  [[nodiscard]] bool has_objects(std::uint64_t group) const;
   template <typename Function>
   void modify_table(std::uint64_t group, const Function& modify);
   void put_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched = false);
-  /// Like put_object(), but sets no stamp. For a change that replicas make at different times.
+  /// Like put_object(), but sets no stamp. For a change that a client causes, or that replicas make at
+  /// different times.
   void put_equivalent_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched = false);
   /// Returns the object whose stamps a change of `key` must set, if any.
   [[nodiscard]] std::optional<ObjectKey> find_stamped_key(const ObjectKey& key) const;
@@ -194,11 +208,16 @@ class ObjectStore {
   void confirm_value(const Operation& operation);
   void note_provisional_read(const Operation& operation);
 
+  [[nodiscard]] UncommittedUpdates load_uncommitted_updates(const ObjectAddress& address) const;
+  void store_uncommitted_updates(const ObjectAddress& address, const UncommittedUpdates& updates);
+  void confirm_updates(const Operation& operation);
+  void discard_uncommitted_updates();
+
   Disposer dispose_;
   Summary summary_;
   HashRange range_;
   ChangeStamps stamps_;
-  bool is_client_operation_ = false;  ///< During execute_client_operation().
+  std::optional<Opcode> client_opcode_;  ///< During execute_client_operation().
   std::map<std::uint64_t, ObjectTable> groups_;
   TableSize size_;  ///< Of all groups.
   std::uint64_t hidden_object_count_ = 0;
@@ -212,6 +231,7 @@ class ObjectStore {
   Bytes new_state_;
   Bytes result_;
   bool has_result_of_update_ = false;
+  bool has_changed_state_ = false;  ///< Set by store_state().
   bool has_restored_summary_ = false;
 };
 

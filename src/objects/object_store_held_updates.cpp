@@ -14,8 +14,7 @@ void ObjectStore::hold_update(Operation operation, std::uint32_t home_index) {
 }
 
 bool ObjectStore::has_held_updates() const {
-  const auto group = groups_.find(held_update_group);
-  return group != groups_.end() && group->second.get_size().object_count > 0;
+  return has_objects(held_update_group);
 }
 
 Bytes ObjectStore::list_held_updates() const {

@@ -61,13 +61,15 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
 std::optional<std::uint64_t> ObjectStore::find_set_up_phase(std::uint64_t min_byte_count) const {
   const auto steps = groups_.find(set_up_group);
   const bool is_large = steps != groups_.end() && steps->second.get_size().memory_bytes >= min_byte_count;
-  return is_large ? std::optional(summary_.set_up_phase_index) : std::nullopt;
+  return is_large || has_objects(uncommitted_group) ? std::optional(summary_.set_up_phase_index)
+                                                    : std::nullopt;
 }
 
 void ObjectStore::advance_set_up_phase(std::uint64_t phase_index) {
   if (phase_index > summary_.set_up_phase_index) {
     summary_.set_up_phase_index = phase_index;
     destroy_group(set_up_group);
+    discard_uncommitted_updates();
   }
 }
 

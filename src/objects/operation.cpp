@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "objects/object_names.hpp"
+#include "objects/uncommitted_updates.hpp"
 
 namespace lifeline::detail {
 
@@ -22,6 +23,14 @@ Operation make_operation(const Call& call) {
 }
 
 void complete_call(Call& call, CallStatus status, BytesView result) {
+  if (status == CallStatus::needs_confirmation) {
+    const auto unconfirmed = decode<UnconfirmedResult>(result);
+    if (call.on_unconfirmed) {
+      call.on_unconfirmed(call, unconfirmed.is_listed);
+    }
+    status = unconfirmed.result.status;
+    result = unconfirmed.result.bytes;
+  }
   // No later task may ever confirm such a value, so the job fails now, while its snapshot can still be
   // resumed.
   const bool is_refused_read = status == CallStatus::version_1_provisional && call.on_provisional;

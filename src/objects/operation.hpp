@@ -6,6 +6,9 @@
 
 namespace lifeline::detail {
 
+/// Identifies an external client across its sessions and the job's runs. The client draws it at random.
+using ClientId = std::uint64_t;
+
 struct OperationHeader {
   ObjectKey key;
   TypeId type = 0;

@@ -51,6 +51,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
                    .shard_index = shard_index_,
                    .range_depth = range_.depth,
                    .phase_index = settings.phase_index,
+                   .client_id = settings.client_id,
                    .operations = SharedBytes(std::move(operations))};
 }
 

@@ -27,6 +27,8 @@ struct StreamSettings {
   bool is_monitor = false;
   Duration lease{};
   std::uint64_t phase_index = 0;
+  std::optional<ClientId> client_id;
+  Duration update_timeout{};  ///< See UpdateRetrier.
 };
 
 /// The calls of one sender to one shard. It batches them, and pipelines the batches. Calls complete in order.

@@ -20,6 +20,7 @@ struct BatchExtent {
 /// The payload of a ClientLogRecord. Log files store this.
 struct LoggedRequest {
   SessionId session = 0;
+  ClientId client_id = 0;
   std::uint64_t lowest_outstanding = 0;
   std::optional<BatchExtent> extent;  ///< Absent for the opening of a session, and for an acknowledgement.
   std::vector<std::uint32_t> failed_indices;

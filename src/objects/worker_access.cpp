@@ -131,6 +131,11 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
   }
   if (is_set_up) {
     call->set_up_step = ++set_up_step_count_;
+  } else {
+    call->on_unconfirmed = [this](const Call& update, bool is_listed) {
+      announce_confirmation();
+      confirmations_.add_unconfirmed_call(update, is_listed);
+    };
   }
   const std::size_t argument_bytes = call->argument.size();
   gateway_->submit_call(generation_, call);

@@ -82,6 +82,9 @@ struct GatedSearch {
       Register("peak").update_max(context, 500);
     } else if (step == 2) {
       Register("limit/1").update_min(context, 2);
+      while (Register("pause").create(context, 0).read(context) != 0) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      }
     } else if (step == 3) {
       lifeline::run_batch(list_indices(account_count),
                           [&](int index) { return Total("account", index).create_async(context, 100); });

@@ -59,7 +59,9 @@ enum class Opcode : std::uint32_t {
   find_references = 14,          ///< Returns the constants to which the objects of all shards refer.
   track_references = 15,         ///< All shards begin to record which of these constants any argument names.
   take_tracked_references = 16,  ///< Ends that, and returns the recorded ones.
-  agree_on_value = 17,  ///< Returns its argument; as a repeated step of set-up code, that of the first.
+  agree_on_value = 17,   ///< Returns its argument; as a repeated step of set-up code, that of the first.
+  confirm_updates = 18,  ///< The tasks that made these updates have committed (R220).
+  resume_calls = 19,     ///< A client has seen the refusal of its update (R221).
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.
@@ -95,6 +97,9 @@ enum class CallStatus : std::uint8_t {
   became_provisional,
   still_provisional,
   version_1_provisional,  ///< It is from a snapshot of version 1. This is an error for a guarded read.
+  needs_confirmation,     ///< Wraps the result of a task's update, which the task must confirm (R220).
+  // The router repeats the call until the client's timeout.
+  uncommitted_update,
 };
 
 std::string_view get_status_name(CallStatus status);
@@ -134,6 +139,8 @@ struct Call {
   std::function<void(Call&)> on_done;  ///< Runs on the thread that completes the call.
   /// Precedes `on_done` if the object's value is provisional. The parameter is whether this call changed it.
   std::function<void(const Call&, bool)> on_provisional;
+  /// Precedes `on_done` after `needs_confirmation`. The parameter is whether the home has listed the update.
+  std::function<void(const Call&, bool)> on_unconfirmed;
 };
 
 using CallPointer = std::shared_ptr<Call>;

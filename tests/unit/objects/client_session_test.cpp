@@ -16,7 +16,7 @@ class UploadingClient : public testing::Test, private Environment {
   /// Runs the client for ten timeouts, and returns the call.
   CallPointer run_call(bool is_primary_reachable) {
     constexpr Duration timeout = 10s;
-    ClientSession session(*this, false);
+    ClientSession session(*this, false, ClientId{1}, Duration::max());
     session.add_contacts({"primary"});
     session.on_message("primary", encode_routes());
     CallPointer call = make_named_call("x", bytes_type, Opcode::create, "value");

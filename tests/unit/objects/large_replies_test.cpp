@@ -1,6 +1,5 @@
 // Rules R81 to R83: the bytes of replies and of sessions are bounded, and operations still take effect once
 // and in order.
-#include "../known_issue.hpp"
 #include "object_loopback.hpp"
 #include "objects/update_combiner.hpp"
 
@@ -255,7 +254,26 @@ TEST_F(LargeReplies, BusyWritersStarveNoUpdate) {
     busy_writers[index % busy_writers.size()]->run_call(make_log_call(Increment{mebibyte}));
     late_writer.exchange_messages();
   }
-  expect_known_issue(call->is_done == 0U, "all later updates precede a waiting update");
+  ASSERT_NE(call->is_done, 0U);
+  EXPECT_LE(get_count(call), busy_writers.size() + 8);
+  EXPECT_LT(peak_kept_bytes, 34 * mebibyte);
+}
+
+TEST_F(LargeReplies, KilledWaitingWriterStarvesNoLaterUpdate) {
+  Sender& busy_writer = add_sender();
+  busy_writer.run_call(make_log_call(Increment{32 * mebibyte}));
+  add_unanswered_client(make_log_call(Increment{mebibyte}));
+  const CallPointer call = make_log_call(Increment{mebibyte});
+  Sender& late_writer = add_unanswered_client(call);
+  for (int expiry_count = 0; expiry_count < 2; ++expiry_count) {
+    for (int count = 0; count < 50; ++count) {
+      late_writer.exchange_messages();
+    }
+    get_shard().execute_request({.kind = ObjectRequest::Kind::expire_sessions});
+  }
+  busy_writer.run_call(make_log_call(Increment{32 * mebibyte}));
+  copy_shard(0);
+  EXPECT_EQ(get_count(late_writer.wait_for_call(call)), 2U);
 }
 
 TEST_F(LargeReplies, RestoredSessionsExpireAndTheirUpdatesAreNotRepeated) {

@@ -352,12 +352,14 @@ TEST_F(ShardLogTest, LearnerHasTheStampsAndTheRecordsThatAreNotDurable) {
 TEST(LoggedRequest, HasAStableEncoding) {
   using namespace std::string_view_literals;
   const LoggedRequest request{.session = 1,
+                              .client_id = 6,
                               .lowest_outstanding = 2,
                               .extent = BatchExtent{.result_count = 3, .is_partial = false},
                               .failed_indices = {4},
                               .reply_hash = 5,
                               .operations = SharedBytes("x")};
-  EXPECT_EQ(encode(request), "\1\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\1\3\0\0\0\0\1\1\4\0\0\0\5\0\0\0\0\0\0\0\1x"sv);
+  EXPECT_EQ(encode(request),
+            "\1\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\1\3\0\0\0\0\1\1\4\0\0\0\5\0\0\0\0\0\0\0\1x"sv);
 }
 
 TEST_F(ShardLogTest, ReplaysAJournalPieceWithoutPhases) {

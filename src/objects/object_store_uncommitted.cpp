@@ -1,0 +1,97 @@
+// The part of ObjectStore that keeps a repeated task from undoing the update of a client (R220). Its state
+// consists of objects of two hidden groups, so captures hold it, and a split divides it.
+#include <algorithm>
+
+#include "objects/object_store.hpp"
+
+namespace lifeline::detail {
+
+UncommittedUpdates ObjectStore::load_uncommitted_updates(const ObjectAddress& address) const {
+  const std::optional<StoredObject> updates = find_object({.address = address, .group = uncommitted_group});
+  return updates ? decode<UncommittedUpdates>(updates->state) : UncommittedUpdates();
+}
+
+void ObjectStore::store_uncommitted_updates(const ObjectAddress& address, const UncommittedUpdates& updates) {
+  const ObjectKey key{.address = address, .group = uncommitted_group};
+  if (updates.is_empty()) {
+    remove_object(key);
+  } else {
+    put_object(key, 0, encode(updates));
+  }
+}
+
+OperationResult ObjectStore::execute_task_operation(const Operation& operation, std::uint64_t phase_index) {
+  has_changed_state_ = false;
+  const OperationResult result = execute_operation(operation);
+  // No task of an earlier phase runs again.
+  if (!is_success(result.status) || phase_index < summary_.set_up_phase_index ||
+      !(has_changed_state_ || find_object({.address = operation.key.address, .group = uncommitted_group}))) {
+    return result;
+  }
+  const std::optional<TaskUpdate> update = find_task_update(operation);
+  if (!update) {
+    return result;
+  }
+  advance_set_up_phase(phase_index);
+  UncommittedUpdates updates = load_uncommitted_updates(operation.key.address);
+  bool is_listed = true;
+  if (has_changed_state_) {
+    is_listed = updates.add_update(operation.type, *update);
+    store_uncommitted_updates(operation.key.address, updates);
+  } else if (!updates.is_listed(*update)) {
+    return result;
+  }
+  result_ = encode(UnconfirmedResult{is_listed, result});
+  return {CallStatus::needs_confirmation, result_};
+}
+
+void ObjectStore::confirm_updates(const Operation& operation) {
+  UncommittedUpdates updates = load_uncommitted_updates(operation.key.address);
+  for (Decoder decoder(operation.argument); !decoder.get_remainder().empty();) {
+    updates.confirm_update(decoder.read<UpdateConfirmation>());
+  }
+  store_uncommitted_updates(operation.key.address, updates);
+}
+
+// Each removal sets the stamp of its object, which destroy_group() would not.
+void ObjectStore::discard_uncommitted_updates() {
+  std::vector<ObjectAddress> addresses;
+  if (has_objects(uncommitted_group)) {
+    groups_.at(uncommitted_group).visit_objects([&](const StoredObject& updates) {
+      addresses.push_back({.id_high = updates.id_high, .id_low = updates.id_low});
+    });
+  }
+  for (const ObjectAddress& address : addresses) {
+    remove_object({.address = address, .group = uncommitted_group});
+  }
+}
+
+// R221: a client's later calls on the object may be in transit already, and must not overtake a refused one.
+OperationResult ObjectStore::execute_client_operation(const Operation& operation, ClientId client) {
+  const ObjectKey key{.address = operation.key.address, .group = refused_client_group};
+  const std::optional<StoredObject> entry = find_object(key);
+  auto refused_clients = entry ? decode<std::vector<ClientId>>(entry->state) : std::vector<ClientId>();
+  if (std::erase(refused_clients, client) > 0) {
+    if (operation.opcode != Opcode::resume_calls) {
+      return {CallStatus::uncommitted_update};
+    }
+    if (refused_clients.empty()) {
+      remove_object(key);
+    } else {
+      put_equivalent_object(key, 0, encode(refused_clients));
+    }
+    return {};
+  }
+  // `client_opcode_` stays set after a std::bad_alloc, which ends the process.
+  client_opcode_ = operation.opcode;
+  const OperationResult result = execute_operation(operation);
+  client_opcode_.reset();
+  if (result.status != CallStatus::uncommitted_update) {
+    return result;
+  }
+  refused_clients.push_back(client);
+  put_equivalent_object(key, 0, encode(refused_clients));
+  return {CallStatus::uncommitted_update};
+}
+
+}  // namespace lifeline::detail
