@@ -45,6 +45,12 @@ void UpdateRetrier::on_resumption(const ObjectAddress& address, const Call& resu
   Queue& queue = entry->second;
   queue.is_resuming = false;
   const bool has_failed = resumption.status != CallStatus::ok;
+  // Calls that are sent together start a new wait if they are refused. So behind a call that has waited long,
+  // they are sent one by one, and consecutive timeouts do not add up.
+  if (queue.retry && poll_time_ - queue.retry->start_time >= timeout_ / 2) {
+    queue.retry.reset();
+    queue.retry_time = poll_time_;
+  }
   if (has_failed || queue.retry || (queue.refused_calls.empty() && queue.unsent_calls.empty())) {
     for (WaitingCall& waiting : take_calls(address)) {
       has_failed ? complete_call(*waiting.call, resumption.status, resumption.result)

@@ -253,6 +253,7 @@ TEST_F(LargeReplies, BusyWritersStarveNoUpdate) {
   for (std::size_t index = 0; index < update_count; ++index) {
     busy_writers[index % busy_writers.size()]->run_call(make_log_call(Increment{mebibyte}));
     late_writer.exchange_messages();
+    late_writer.exchange_messages();  // It acknowledges a result in the next exchange.
   }
   ASSERT_NE(call->is_done, 0U);
   EXPECT_LE(get_count(call), busy_writers.size() + 8);
