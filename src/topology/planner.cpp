@@ -126,14 +126,16 @@ void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
       shard.replicas = {next.voters.front()};
       shard.learners.clear();
     } else if (!shard.is_pending) {
-      for (const NodeId replica : shard.replicas) {
-        if (is_evicted(replica) && !is_dead.at(replica)) {
-          shard.frozen_holders.push_back(next.find_member(replica)->process.nonce);
-        }
-      }
       if (!shard.replicas.empty() && std::ranges::all_of(shard.replicas, is_evicted)) {
         shard.is_reviving = true;
         shard.learners.clear();
+      }
+      for (const NodeId replica : shard.replicas) {
+        // An evicted leaver exits, unless R56 applies.
+        if (is_evicted(replica) && !is_dead.at(replica) &&
+            (shard.is_reviving || !next.find_member(replica)->is_leaving)) {
+          shard.frozen_holders.push_back(next.find_member(replica)->process.nonce);
+        }
       }
     }
     std::erase_if(shard.replicas, is_evicted);
