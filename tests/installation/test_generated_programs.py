@@ -35,11 +35,18 @@ def test_generated_classes_and_keys_are_exact(tmp_path):
     assert "6 exact, 0 refused, 0 wrong" in output
 
 
-@pytest.mark.parametrize(("compiler", "first_seed"), [("g++", "0"), ("clang++-19", "12")])
+@pytest.mark.parametrize(("compiler", "first_seed"), [("g++", "0"), ("clang++-19", "14")])
 def test_generated_wrong_declarations_are_refused(tmp_path, monkeypatch, compiler, first_seed):
     monkeypatch.setenv("CXX", compiler)
     output = check_programs(tmp_path, "--family", "declarations", "--first-seed", first_seed, "--count", "4")
     assert "0 exact, 4 refused, 0 wrong" in output
+
+
+@pytest.mark.parametrize(("compiler", "first_seed"), [("g++", "5"), ("clang++-19", "7")])
+def test_generated_derived_data_is_declared_or_refused(tmp_path, monkeypatch, compiler, first_seed):
+    monkeypatch.setenv("CXX", compiler)
+    options = ["--family", "derived-data", "--modes", "sequential", "--first-seed", first_seed, "--count=3"]
+    assert "1 exact, 2 refused, 0 wrong" in check_programs(tmp_path, *options)
 
 
 def test_clang_accepts_generated_declared_classes(tmp_path, monkeypatch):

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import skeleton_programs as skeletons
 from declaration_programs import generate_declaration_program
+from derived_programs import generate_derived_program
 from features import HAZARDOUS_FEATURES
 from program import Program, find_difference
 from task_programs import generate_task_program
@@ -64,6 +65,7 @@ FAMILIES: dict[str, Callable[[int], Program]] = {
     "values": lambda seed: generate_value_program(seed, has_padding=True),
     "unpadded-values": lambda seed: generate_value_program(seed, has_padding=False),
     "declarations": generate_declaration_program,
+    "derived-data": generate_derived_program,
 }
 
 
@@ -117,6 +119,9 @@ def run_program(executable: Path, seed: int, program: Program, mode: str, direct
     except subprocess.TimeoutExpired:
         return f"no end after {RUN_TIMEOUT_S} s"
     (directory / "stderr.txt").write_text(process.stderr)
+    if program.required_start_error:
+        is_refusal = process.returncode == 2 and program.required_start_error in process.stderr
+        return "refused" if is_refusal else f"no refusal at the start: {process.stderr[-300:]}"
     if process.returncode != 0:
         is_refusal = process.returncode == 1 and names_cause(program, process.stderr)
         return "refused" if is_refusal else f"exit code {process.returncode}: {process.stderr[-300:]}"

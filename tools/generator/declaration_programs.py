@@ -33,6 +33,8 @@ OPTIONAL_MEMBERS = [
     (generate_task_program, "void execute(", "bool stops_at_target()"),
     (generate_branch_and_bound, "static auto get_witness(", "double get_display_value(Value)"),
     (generate_enumeration, "Sum<> state_count;", "int report()"),
+    (generate_enumeration, "auto make_search(", "int get_derived_data()"),
+    (generate_enumeration, "static void visit(", "int get_derived_data()"),
 ]
 
 

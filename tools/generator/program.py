@@ -30,6 +30,8 @@ class Program:
     hazard: str | None = None
     # If set, the program must fail to compile, and its first error must have this text.
     required_error: str | None = None
+    # If set, the program must compile, and exit 2 with this text.
+    required_start_error: str | None = None
 
 
 def find_difference(expected: Any, actual: Any, path: str = "result") -> str | None:
