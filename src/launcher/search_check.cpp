@@ -60,7 +60,8 @@ CheckSchedule make_schedule(std::uint64_t seed, Duration duration) {
                          static_cast<long>(generator() % static_cast<std::uint64_t>(interval_ms / 2));
     const char* selection = std::array{"oldest", "random"}.at(generator() % 2);
     const std::uint64_t variant = generator() % 3;
-    const bool is_crash = index % 2 == 1;
+    // A crash comes first, since the search may end during the `make_search` of the first replacement.
+    const bool is_crash = index % 2 == 0;
     const std::uint64_t count = is_crash ? 1 : variant;
     if (count == 0) {
       schedule.text += fmt::format("{}ms pause 1 {} for={}ms\n", time_ms, selection, interval_ms / 3);

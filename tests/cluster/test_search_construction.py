@@ -99,6 +99,11 @@ def test_first_nodes_run_make_search_concurrently(cluster):
     assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
 
 
+def test_check_injects_a_crash_after_a_slow_make_search(cluster):
+    arguments = ["--trials", 1, "--construction-ms", 3000, "--leaf-count", 1000]
+    cluster.run_process(cluster.program, "check", *arguments, timeout_s=120).assert_exit_code(0)
+
+
 def start_seeded_node(cluster, seed, *arguments):
     options = ["--seed", seed, "--token-file", cluster.job_directory / "token", "--join-timeout-s", 4]
     options += ["--job-dir", f"private-{len(cluster.nodes)}"]

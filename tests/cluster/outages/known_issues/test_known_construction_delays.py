@@ -39,14 +39,6 @@ def test_seed_joiner_in_make_search_replaces_all_members(cluster):
     assert_promise(exit_codes == [0, 0], f"the job has stopped, with the exit codes {exit_codes}")
 
 
-@mark_known_issue("the founder completes the search during the make_search of the joiners", False)
-def test_check_injects_a_crash_after_a_slow_make_search(cluster):
-    arguments = ["--construction-ms", 3000 if HAS_TRIGGER else 0, "--leaf-count", 1000]
-    process = cluster.run_process(cluster.program, "check", "--trials", 1, *arguments, timeout_s=120)
-    assert process.get_exit_code() == 0 or "INCONCLUSIVE" in process.read_stdout(), process.read_stderr()
-    assert_promise(process.get_exit_code() == 0, "check has injected no crash")
-
-
 @mark_known_issue("a joiner in make_search is in no view, and has no shared result file", False)
 def test_seed_joiner_in_make_search_learns_the_result(cluster):
     founder = cluster.start_node("--default-problem", worker_count=0)
