@@ -14,7 +14,7 @@ constexpr std::size_t flights_per_window = 4;
 constexpr std::size_t window_bytes_per_worker = std::size_t{256} << 10U;
 
 /// Beyond this many flights, one that is not full starts only if the links have capacity, and after
-/// `extra_flight_interval` plus the usual time of a flight. A silent node keeps all flights open.
+/// `extra_flight_interval` plus the time of a few flights. A silent node keeps all flights open.
 constexpr std::size_t max_partial_flight_count = 2;
 constexpr Duration extra_flight_interval = std::chrono::milliseconds(20);
 /// A block costs about a quarter of this at each end, which bounds the cost of partial flights on many nodes.
@@ -89,6 +89,9 @@ SpawnTracker::Ticket KeySender::add_records(RecordBlock block) {
 // The blocks of a flight mix its tickets, so the result can include records of other tickets.
 std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after, Ticket last,
                                                                    std::size_t max_bytes) const {
+  if (flow_control_.is_congested()) {
+    return std::nullopt;  // Their log entry would only add to the load that delays them.
+  }
   std::size_t byte_count = 0;
   std::set<Ticket> flight_ids;
   for (const auto& [id, flight] : flights_) {
@@ -156,10 +159,14 @@ bool KeySender::is_flight_due() {
   if (queued_bytes_ >= full_flight_bytes_) {
     return true;
   }
+  // Small flights would otherwise fill the links with packets, which delays the nodes that have a backlog.
+  const Duration delivery_time = flow_control_.get_delivery_time();
+  if (flights_.size() >= max_partial_flight_count) {
+    return !flow_control_.is_congested() && context_.is_due(partial_flight_time_) &&
+           context_.is_due(last_flight_time_ + extra_flight_interval + (12 * delivery_time));
+  }
   return context_.is_due(partial_flight_time_) &&
-         (flights_.size() < max_partial_flight_count ||
-          (!flow_control_.is_congested() && context_.is_due(last_flight_time_ + extra_flight_interval +
-                                                            (4 * flow_control_.get_delivery_time()))));
+         (flights_.empty() || context_.is_due(last_flight_time_ + delivery_time - extra_flight_interval));
 }
 
 void KeySender::start_flight() {

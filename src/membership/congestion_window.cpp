@@ -11,7 +11,7 @@ constexpr double initial_size = 128 << 10U;
 constexpr double max_size = 64 << 20U;
 /// Lost bursts occupy the window until their timeout, also after an outage has inflated the round trips.
 constexpr Duration max_timeout = std::chrono::milliseconds(400);
-constexpr Duration target_delay = std::chrono::milliseconds(30);
+constexpr Duration target_delay = std::chrono::milliseconds(40);
 
 }  // namespace
 
