@@ -187,6 +187,9 @@ class Uploader : public RecordingMember {
     advance_time(delay);
     service_.on_request("peer", {.id = value_.get_buffer()->get_id(), .receipt = receipt});
     service_.poll();
+    // The pieces beyond the congestion window follow after its timeout.
+    advance_time(500ms);
+    get_messenger().get_flow_control().poll();
     std::size_t piece_count = 0;
     for (const ValuePieces& message : take_messages<ValuePieces>(NodeId::none)) {
       piece_count += message.pieces.size();
