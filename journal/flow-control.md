@@ -1,0 +1,39 @@
+# Flow control
+
+**Problem.** A closure on 64 nodes, each with 5 MB/s, 1,200 packets/s and queues of 100 ms, evicted 292 nodes and had no result after 80 s. Each stream had
+its own window and probe timer, so their sum grew with the node count.
+
+**Roofline.** A key costs 64 bytes: four records, and two backups each of its partition and its task shard. 500,000 keys per node take 6.4 s, and each packet
+0.83 ms more. Plain TCP needs 10.8 s. The chosen design sends about 12,700 packets per node, so its links are busy for 18 s. Packets are the bottleneck.
+
+All figures are single runs on one loaded host with ten CPUs. Each row adds to the previous ones.
+
+| Change | Seconds | Evictions | Packets per node | What the counters by message type showed next |
+|---|---|---|---|---|
+| One window for each node | over 30 | 173 | | Link tests were 98% of one node's bytes |
+| No link tests, a late pool, streams for each partition (not measured apart) | 37.8 | 1 | 20,800 | Size reports moved partitions, and caused seven views per second |
+| No moves by size, and no chain of views | over 32 | 1 | 18,200 | The busiest link had 30 s of work, and the mean 23 s |
+| Task shards balanced, partitions on their backups, separate turns for log entries | 22.6 | 0 | 12,600 | With a queue of 1,000 packets, one node's queue still overflowed |
+| Pacing for hot spots, slower probes, the new failure detector | 28.7 | 0 | 13,000 | The window stayed at its minimum of 64 KiB |
+| A minimum of 128 KiB, more turns for log entries | 25.0 | 0 | 15,000 | Small flights filled the start and the end |
+| A target of 40 ms, fewer small flights, no kept records under congestion (chosen) | 22.3 | 0 | 12,700 | |
+
+With a million keys per node and the long queue, the fifth row finished in 43.5 s without an eviction. The fourth had four evictions, and no result in 80 s.
+
+**Design.** The window is in the protocol layers, not the transport, so the simulator runs it. Acknowledgements travel in every header. The delay is the round
+trip above the peer's minimum, so a long latency does not shrink the window. That minimum never expires: a route that becomes longer looks congested.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A target of 10 ms and a minimum of 32 KiB | No gain: one node's link was the bottleneck |
+| CUBIC instead of BBR | 34.7 s and one eviction, against over 45 s and four; not pursued, since the hot spot remained |
+| A piece of 256 KiB counts in full | Two scenarios of rescue copies lost a shard. They pass with a limit of half the window for one message, and the larger minimum. |
+| Backoff for all probes | Slower repair of lost log entries. Only streams whose receipts wait for a commit back off. |
+| A timeout without an upper limit | After an outage, a node sent no bulk message for over 4 s (simulated) |
+| Partitions on other backups than their node's task shard | 23.1 s, but 8,600 drops instead of 500, and five of six leavers missed their notice |
+| The same, with 12 chunks in advance instead of 68 | 26.7 s, and two of six leavers missed their notice |
+
+**Open.** Leavers still miss their notice at the peak of this run. The task shards move last: one had grown to 10 MB, probably because
+checkpoints wait for their records. The view shows such a shard as empty below 8 MiB, so R52 and R53 do not treat its copy as large.
