@@ -197,7 +197,9 @@ void FailureReporter::report_crash(const Crash& crash) {
   const CrashReport report{.run_id = membership.view->run_id,
                            .crashed_processes = list_crashed_processes(membership),
                            .description = fmt::format("at {} with {}", membership.address, details)};
-  send_report(membership, report, !crash.is_main_thread);
+  if (!membership.token.empty()) {  // A process without a session knows no member.
+    send_report(membership, report, !crash.is_main_thread);
+  }
   if (const std::size_t count = report.crashed_processes.size(); count >= max_task_crash_count) {
     fail_job(crash, membership, format_crash_error(count, report.description));
   }
