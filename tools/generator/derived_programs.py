@@ -7,21 +7,21 @@ from program import PREAMBLE, Program
 
 STATE_COUNT = 255
 
-# The members of a class `Table` that holds the weights, and whether the library can list them.
+# The members of a class `Data` that holds the weights, and whether the library can list them.
 STORAGES = {
     "a public field": ("Weights weights; const Weights& get() const { return weights; }", True),
     "a private field": (
-        "explicit Table(Weights values) : weights_(values) {} const Weights& get() const { return weights_; }"
+        "explicit Data(Weights values) : weights_(values) {} const Weights& get() const { return weights_; }"
         " private: Weights weights_; public:",
         False,
     ),
     "a shared pointer": (
-        "explicit Table(Weights values) : weights(std::make_shared<Weights>(values)) {}"
+        "explicit Data(Weights values) : weights(std::make_shared<Weights>(values)) {}"
         " const Weights& get() const { return *weights; } std::shared_ptr<Weights> weights;",
         False,
     ),
     "a static variable": (
-        "explicit Table(Weights values) { weights = values; } static const Weights& get() { return weights; }"
+        "explicit Data(Weights values) { weights = values; } static const Weights& get() { return weights; }"
         " static inline Weights weights;",
         True,
     ),
@@ -29,10 +29,10 @@ STORAGES = {
 
 # A type that holds the table, and the expression of that table.
 HOLDERS = [
-    ("Table", "holder"),
-    ("std::optional<Table>", "(*holder)"),
-    ("std::vector<Table>", "holder[0]"),
-    ("std::variant<int, Table>", "std::get<1>(holder)"),
+    ("Data", "holder"),
+    ("std::optional<Data>", "(*holder)"),
+    ("std::vector<Data>", "holder[0]"),
+    ("std::variant<int, Data>", "std::get<1>(holder)"),
 ]
 
 TASK_MEMBERS = """using Task = unsigned;
@@ -56,7 +56,7 @@ TEMPLATE = """
 using Weights = std::vector<std::uint64_t>;
 constexpr unsigned state_count = {state_count};
 
-struct Table {{
+struct Data {{
   {table_members}
 }};
 
@@ -74,7 +74,7 @@ struct Search {{
 struct Problem {{
   Pacing pacing;
   void declare_arguments(Arguments& arguments) {{ pacing.declare_arguments(arguments); }}
-  auto make_search() const {{ return {skeleton}(Search{{pacing, {{Table(Weights{{{weights}}})}}}}); }}
+  auto make_search() const {{ return {skeleton}(Search{{pacing, {{Data(Weights{{{weights}}})}}}}); }}
   {problem_members}
 }};
 
@@ -96,7 +96,7 @@ def generate_derived_program(seed: int) -> Program:
     if is_declared and not is_listable:
         table_members += " auto get_derived_data() const { return std::tie(get()); }"
     if is_declared and (is_static or not is_skeleton):
-        variables = "Table::weights" if is_static else ""
+        variables = "Data::weights" if is_static else ""
         problem_members = f"auto get_derived_data() const {{ return std::tie({variables}); }}"
     source = PREAMBLE + TEMPLATE.format(
         state_count=STATE_COUNT,
@@ -119,5 +119,5 @@ def generate_derived_program(seed: int) -> Program:
     elif not is_skeleton:
         program.required_error = "must compare the static variables"
     else:
-        program.required_start_error = "the static variable `Table::weights` has changed"
+        program.required_start_error = "the static variable `Data::weights` has changed"
     return program
