@@ -98,6 +98,9 @@ void send_report(const FailureReporter::Membership& membership, const CrashRepor
       addresses.push_back(member.process.address);
     }
   }
+  if (addresses.empty()) {
+    return;  // A process that has never been a member may have no token either.
+  }
   JobClient({.token = membership.token, .fingerprints = membership.job.fingerprints})
       .ask_members(addresses, report, reply_timeout);
 }

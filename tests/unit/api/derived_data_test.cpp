@@ -55,7 +55,8 @@ TEST(DerivedData, HashCoversEveryValueButThoseThatSelectCode) {
 }
 
 struct NoDefault {
-  explicit NoDefault(int /*value*/) {}
+  explicit NoDefault(int number) : value(number) {}
+  int value;
 };
 
 struct Base {
