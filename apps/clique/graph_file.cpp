@@ -110,6 +110,20 @@ bool is_header(const LineReader& reader, const EdgeColumns& columns) {
          !is_number(columns.target_index);
 }
 
+/// Throws if the header has a name for each column, and names a vertex where `columns` has none.
+void check_header_names(const LineReader& reader, const EdgeColumns& columns) {
+  if (reader.get_field_count() != columns.column_count || reader.has_empty_first_cell()) {
+    return;
+  }
+  for (std::size_t index = 0; index < columns.column_count; ++index) {
+    const bool is_vertex = index == columns.source_index || index == columns.target_index;
+    if (!is_vertex && (reader.has_keyword(index, "source") || reader.has_keyword(index, "target"))) {
+      reader.throw_error(fmt::format("column {} is named {}, but --columns puts no vertex there", index + 1,
+                                     reader.quote_field(index)));
+    }
+  }
+}
+
 /// Advances from the header to the first row. Returns whether the header names 3 columns, the last `weight`.
 bool skip_header(LineReader& reader) {
   const bool has_weight_last = reader.get_field_count() == 3 && reader.has_keyword(2, "weight");
@@ -123,10 +137,12 @@ bool skip_header(LineReader& reader) {
 
 Edge parse_edge(const LineReader& reader, const EdgeColumns& columns) {
   if (reader.get_field_count() != columns.column_count) {
-    reader.throw_error(fmt::format(
-        "expected {} fields, found {}; if every row has {}, name the columns with an option such as "
-        "`--columns source,target,weight` or `--columns index,source,target`",
-        columns.column_count, reader.get_field_count(), reader.get_field_count()));
+    const char* const advice =
+        "; if these are the file's columns, name them with an option such as `--columns "
+        "source,target,weight` or `--columns index,source,target`";
+    reader.throw_error(fmt::format("expected {} fields, found {}{}", columns.column_count,
+                                   reader.get_field_count(),
+                                   reader.get_field_count() > columns.column_count ? advice : ""));
   }
   constexpr std::int64_t max_label = std::numeric_limits<Vertex>::max();
   return {reader.parse_integer(columns.source_index, "vertex", 0, max_label),
@@ -190,10 +206,13 @@ Graph parse_edge_list(std::string_view contents, const EdgeColumns& columns) {
   if (std::min(columns.source_index, columns.target_index) > 0) {
     reader.disable_c_comments();  // The first column may hold any label.
   }
-  if (!reader.read_line() || reader.has_keyword(0, "p") || !find_matrix_market_banner(contents).empty()) {
-    reader.throw_error(
-        "--columns applies only to an edge list, and the file is empty, DIMACS or MatrixMarket");
+  if (!reader.read_line()) {
+    throw_line_error(reader.get_line_number() + 1, "the file ends before its first edge");
   }
+  if (reader.has_keyword(0, "p") || !find_matrix_market_banner(contents).empty()) {
+    reader.throw_error("--columns applies only to an edge list, not to DIMACS or MatrixMarket");
+  }
+  check_header_names(reader, columns);
   return read_edge_list(reader, columns);
 }
 

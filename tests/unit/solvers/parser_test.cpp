@@ -198,6 +198,8 @@ TEST(Parsers, ReadTheVerticesFromTheNamedColumns) {
 TEST(Parsers, RefuseColumnNamesThatDoNotFitTheFile) {
   const std::initializer_list<std::array<const char*, 3>> cases{
       {"index,from,target", "0 1 2\n", "exactly one is `source`"},
+      {"index,source,target", "target,source,id\n1,2,0\n", "line 1: column 1 is named `target`"},
+      {"index,source,target", "", "line 1: the file ends before its first edge"},
       {"source,target,target", "0 1 2\n", "exactly one is `target`"},
       {"index,source,target", "0 1 2\n1 2\n", "line 2: expected 3 fields, found 2"},
       {"source,target,weight", "7 8\n1 2 3\n", "line 1: expected 3 fields, found 2"},
