@@ -167,3 +167,33 @@ Another model, which wrote none of them, judged the changes from e184d1a to d1d8
 | `RefuseRowNumbersUnderUnknownColumnNames`, `RefuseAnIndexNameInAComment...` | More inputs | Stricter. |
 | The users of `bind_home`, `create_large_records` and `set_session_cpu_weight` | The current phase index, a size parameter, and a type annotation | As strict: the earlier callers get the same values. |
 | The users of `get_single_cpu_prefix` | The pytest worker's index selects the CPU, instead of the pid. | As strict: each test's load still has one CPU. |
+
+## Tests that changed since 7f20d8b
+
+A model that wrote none of the changes reviewed them by reading, and ran nothing. The review is partial. The table lists the tests and checkers that are looser or have no successor.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `PartialPartition::insert_values` | Its 8 s limit applies to a new client, instead of the one with other traffic. | **Looser workload.** The shared client now waits up to 8 s for snapshots, by the author's measurement. The test no longer detects that delay. |
+| `test_crash_behind_a_rejecting_firewall_loses_no_update` | It requires a single run only after an added sleep of 4 s. | **Looser.** With the original timing, it accepts any run count. Both cases still check the value. |
+| `object_history.hpp` | Tasks read, instead of calling `update_min`, on the objects that clients overwrite. | **Looser workload.** These cluster histories no longer race a task's update with a client's `write`. The simulator's histories still do. |
+| Checker `client liveness` | It excuses disk activity until more than 12 snapshots are saved, instead of only during final snapshots. | **Looser.** The excuse also covers calls that need no snapshot. Non-final snapshots that never succeed do not count, so they can extend it without limit. |
+| `R13FrequentSnapshotsDoNotOutdateASlowMarker` | Deleted | **No equally strict successor.** The named one is the looser `client liveness`. Markers still exist for unlogged replies. |
+| `R88SmallJournalBesideASeedMemberIsComplete` | Deleted | **No successor.** `lifeline restart` no longer restores small updates made beside a `--seed` member. The R206 and R207 tests cover only the reporting of that loss. |
+| `R156BusyClientsStarveNoDroppedRequest` | Replaced by an R140 test on a slow log | **Not shown to be as strict.** By the author's account, the limit became 22 s after 14 s and 16 s failed. Its derivation was not read. |
+| Checker `unjustified outcome` | The setting `may_fail` permits outcomes that were always errors. | **Looser** where it is set. Its users were not read. |
+| `LivenessChecker`, replica moves | A new chosen home restarts the deadline. | **Slightly looser**, and justified: it applies only when the number of homes grows. |
+| `ObjectChecker` | A restart makes the earlier calls of tasks unanswered. An accepted loss discards the earlier history. | Stricter for clients, whose history now spans runs. As strict for tasks only if each run's history is checked before the next starts, which was not verified. |
+| `NodeWhoseSaturatedLinkGetsItEvicted...` | Its successor delays control messages by up to 2.5 s, instead of dropping them. | **Milder fault**, with the same assertions. It no longer covers a slow node that is evicted before its verdict. |
+| `LateEchoesOfNeighborsThatLackCpuTime...` | Checkpoints every 200 ms | **Changed workload**, with the same assertions. It no longer covers the default interval. |
+| `R30CrashDuringALongRejectingPartitionLosesNoQuorum` | Its case with clients now has unlogged replies. | **Narrower.** It has no case in which all replies are logged. |
+| `BusyWritersStarveNoUpdate` | The late writer exchanges messages twice per step. | **Easier workload**, but it is now an ordinary test with bounds on order and memory. It was not verified to fail without the fix. |
+| `R43ABatchOfAMember...` and the other users of `start_closure` | They set `initial_node_count`. | The same assertions, but they bypass the default wait for starting nodes. A new test covers that wait without faults. |
+
+Not read:
+
+- The bodies of the deleted journal tests (unit, simulation and cluster), of `test_known_lost_updates.py`, and of their successors. Only their names and the authors' reasons were compared.
+- Other new test files and `RepetitionChecker`, including the successors of the deleted tests of evicted replicas.
+- The changes in `known_issues/`, the compile-error tests, `test_value_limits.py`, `test_solvers.py`, `test_submitter_ownership.py`, and most C++ programs of the cluster tests.
+- Most unit tests of the API, keys, skeletons, solvers and parsers.
+- The simulator outside `checkers/`. By the authors' account, some random seeds now have another event order, so a fixed seed may no longer reach its original case.
