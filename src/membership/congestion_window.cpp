@@ -9,6 +9,8 @@ namespace {
 constexpr double min_size = 128 << 10U;
 constexpr double initial_size = 128 << 10U;
 constexpr double max_size = 64 << 20U;
+/// Bounds the time for which a silent peer occupies the window of an otherwise idle node.
+constexpr Duration min_timeout = std::chrono::milliseconds(60);
 /// Lost bursts occupy the window until their timeout, also after an outage has inflated the round trips.
 constexpr Duration max_timeout = std::chrono::milliseconds(400);
 constexpr Duration target_delay = std::chrono::milliseconds(40);
@@ -46,7 +48,7 @@ Duration CongestionWindow::adapt_pacing_interval(Duration interval, const Sample
 }
 
 Duration CongestionWindow::get_timeout() const {
-  return std::min((2 * target_delay) + (3 * mean_round_trip_), max_timeout);
+  return std::min(min_timeout + (3 * mean_round_trip_), max_timeout);
 }
 
 }  // namespace lifeline::detail

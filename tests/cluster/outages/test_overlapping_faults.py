@@ -142,7 +142,7 @@ def test_staying_voter_falls_silent_while_most_nodes_leave(cluster, network, sta
 
 @pytest.mark.parametrize("crash_time_s", [1.7, 1.9, 2.1])
 def test_replica_that_is_evicted_first_outlives_the_other_two(cluster, search, start_client, crash_time_s):
-    """The eviction comes about one lease, 2 s, after the pause. The crashes close no connection until then."""
+    """The eviction comes about one lease, 2 s, after the pause. The crashes are silent until then."""
     nodes = search.start_job(7)
     write_registers(start_client())
     live_replica, *victims = select_object_replicas(cluster, nodes)

@@ -13,13 +13,14 @@ from machines import wait_until
 class CountingClient:
     """Increments the register `x` about 20 times a second. `values` holds the replies."""
 
-    def __init__(self, job, machine):
+    def __init__(self, job, machine, creates_register=True):
         self.process = job.start_tool(machine, "client", "--timeout-s", 300,
                                       stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.values = []
         self.error = None
         self.is_stopping = False
-        self.send_request("create", 0)
+        if creates_register:
+            self.send_request("create", 0)
         self.thread = threading.Thread(target=self.send_increments)
         self.thread.start()
 
@@ -77,7 +78,7 @@ def check_paused_run(_server, machines):
     old_client.wait_for_replies()
     send_signals([*old_nodes, old_client.process], signal.SIGSTOP)
     new_nodes = job.start_working_nodes(machines[3:])
-    new_client = CountingClient(job, machines[4])
+    new_client = CountingClient(job, machines[4], creates_register=False)
     new_client.wait_for_replies()
     send_signals([old_client.process, *old_nodes], signal.SIGCONT)
     old_client.wait_for_replies()
