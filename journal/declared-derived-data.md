@@ -35,7 +35,13 @@ longer waives the comparison of mathematical functions, because most declaration
 | Separate the program's variables by link order | mold does not keep that order. It also makes global symbols local, so the binding does not help either. |
 | Hash the variables of the symbol table, except those of the library's namespaces and of the archives of a portable program | Chosen for skeletons. The error names the variable. Without a symbol table, the declaration is required. |
 
-This test follows no pointer, which remains a known issue.
+That test first followed no pointer, so `make_search` could overwrite the elements of a static `std::vector` unnoticed, and the result was wrong.
+
+| Option for memory that a variable owns | Outcome |
+|---|---|
+| Require the declaration if any variable points to the heap | Sound, but a constant `std::string` would need one. A table of integers can also resemble an address, depending on the layout, so equal nodes would be refused at random. |
+| Replace `operator new` to list the blocks | Conflicts with programs that replace it, and misses `malloc`. |
+| Follow each word that starts a chunk with valid glibc headers | Chosen. It covers the standard containers and smart pointers, also nested ones. Other allocators still depend on the documented declaration. |
 
 ## Locks around user code
 

@@ -8,6 +8,7 @@ lifeline_add_layer(os
     elf_file.cpp
     event_loop.cpp
     files.cpp
+    heap_blocks.cpp
     math_fingerprint.cpp
     memory.cpp
     nfs.cpp

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <unordered_set>
 
+#include "os/heap_blocks.hpp"
 #include "os/program_fingerprint.hpp"
 #include "wire/hash.hpp"
 
@@ -59,18 +60,48 @@ std::optional<StaticVariables> StaticVariables::record_values() {
         // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
         const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
                                variable.size);
-        values.variables_.push_back({variable.name, memory, hash_bytes(memory)});
+        values.variables_.push_back({values.mangled_names_.size(), memory, hash_bytes(memory)});
+        values.mangled_names_.push_back(variable.name);
       }
     }
   }
+  values.record_heap_blocks();
   return values;
 }
 
+void StaticVariables::record_heap_blocks() {
+  const HeapBlocks heap;
+  std::unordered_set<std::uintptr_t> block_addresses;
+  const auto record_targets = [&](const Region region) {  // A copy, because `heap_blocks_` grows.
+    const auto begin = reinterpret_cast<std::uintptr_t>(region.memory.data());
+    for (std::size_t end = sizeof(begin); end <= region.memory.size(); end += sizeof(begin)) {
+      const std::uintptr_t address = load_word(begin + end - sizeof(begin));
+      if (const auto block = heap.find_block(address); block && block_addresses.insert(address).second) {
+        heap_blocks_.push_back({region.name_index, *block, hash_bytes(*block)});
+      }
+    }
+  };
+  std::ranges::for_each(variables_, record_targets);
+  for (std::size_t index = 0; index < heap_blocks_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    record_targets(heap_blocks_[index]);
+  }
+}
+
 std::optional<std::string> StaticVariables::find_changed_variable() const {
-  const auto changed = std::ranges::find_if(
-      variables_, [](const Variable& variable) { return hash_bytes(variable.memory) != variable.hash; });
-  return changed != variables_.end() ? std::optional(boost::core::demangle(changed->mangled_name.c_str()))
-                                     : std::nullopt;
+  const auto has_changed = [](const Region& region) { return hash_bytes(region.memory) != region.hash; };
+  const auto get_name = [this](const Region& region) {
+    return boost::core::demangle(mangled_names_[region.name_index].c_str());
+  };
+  if (const auto variable = std::ranges::find_if(variables_, has_changed); variable != variables_.end()) {
+    return get_name(*variable);
+  }
+  const HeapBlocks heap;
+  const auto block = std::ranges::find_if(heap_blocks_, [&](const Region& region) {
+    // An owner would have changed with the block's release, so only a dangling pointer led to a freed one.
+    const auto memory = heap.find_block(reinterpret_cast<std::uintptr_t>(region.memory.data()));
+    return memory && memory->size() == region.memory.size() && has_changed(region);
+  });
+  return block != heap_blocks_.end() ? std::optional(get_name(*block)) : std::nullopt;
 }
 
 }  // namespace lifeline::detail

@@ -9,7 +9,8 @@
 
 namespace lifeline::detail {
 
-/// The values of the program's own writable static variables at one time (journal/declared-derived-data.md).
+/// The values of the program's own writable static variables at one time, with the heap blocks that they own
+/// (journal/declared-derived-data.md).
 class StaticVariables {
  public:
   /// Returns nothing if the executable has no symbol table, or contains the C library.
@@ -19,13 +20,17 @@ class StaticVariables {
   [[nodiscard]] std::optional<std::string> find_changed_variable() const;
 
  private:
-  struct Variable {
-    std::string mangled_name;
+  struct Region {
+    std::size_t name_index = 0;
     BytesView memory;
     std::uint64_t hash = 0;
   };
 
-  std::vector<Variable> variables_;
+  void record_heap_blocks();
+
+  std::vector<std::string> mangled_names_;
+  std::vector<Region> variables_;
+  std::vector<Region> heap_blocks_;
 };
 
 }  // namespace lifeline::detail

@@ -20,7 +20,7 @@ def assert_declaration_is_required(process, cause):
     assert "auto get_derived_data() const" in process.read_stderr()
 
 
-@pytest.mark.parametrize("storage", ["global", "internal", "member", "local"])
+@pytest.mark.parametrize("storage", ["global", "internal", "member", "local", "heap", "mapped", "nested"])
 def test_error_names_the_static_variable(cluster, storage):
     assert_declaration_is_required(cluster.start_node(storage), f"{storage}_weight")
 

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <iostream>
 #include <lifeline/skeletons.hpp>
+#include <map>
 #include <string>
 #include <thread>
 #include <vector>
@@ -17,6 +18,8 @@ namespace {
 
 std::array<int, 4096> internal_weights{1};
 std::vector<int> heap_weights(1);
+std::vector<int> mapped_weights(std::size_t{9} << 20U);  // Beyond the largest block inside a heap.
+std::map<int, std::vector<int>> nested_weights{{1, {1}}, {2, {1}}, {3, {1}}};
 // NOLINTEND(*-avoid-non-const-global-variables, misc-use-internal-linkage, cert-err58-cpp)
 
 /// Adds the weight for each of 8,191 states, which take 10 ms until the file `finish` exists.
@@ -33,7 +36,7 @@ struct WeightSum {
   int field_weight = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("storage", "field, global, internal, member, local or heap", storage);
+    arguments.add("storage", "field, global, internal, member, local, heap, mapped or nested", storage);
   }
 
   [[nodiscard]] int& get_static_weight() const {
@@ -41,8 +44,11 @@ struct WeightSum {
     if (storage == "global" || storage == "internal") {
       return storage == "global" ? global_weight : internal_weights.back();
     }
-    if (storage == "heap") {
-      return heap_weights.front();
+    if (storage == "heap" || storage == "mapped") {
+      return storage == "heap" ? heap_weights.front() : mapped_weights.back();
+    }
+    if (storage == "nested") {
+      return nested_weights.at(3).front();
     }
     return storage == "member" ? member_weight : local_weight;
   }

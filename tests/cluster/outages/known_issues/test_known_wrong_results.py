@@ -15,7 +15,7 @@ from known_issue import (
     wait_for_blocked_task,
 )
 
-from processes import BIN_DIRECTORY, wait_until
+from processes import BIN_DIRECTORY
 
 
 def crash_blocked_task(cluster, script):
@@ -59,19 +59,6 @@ def test_node_with_another_unused_array_element_is_admitted(cluster):
         (cluster.directory / "indeterminate").touch()
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     assert_joiner_is_admitted(cluster)
-
-
-@mark_known_issue("the check of static variables follows no pointer", True)
-def test_skeleton_that_fills_an_undeclared_static_vector_gives_no_wrong_result(cluster):
-    cluster.program = "undeclared-search"
-    (cluster.directory / "weight").write_text("1")
-    cluster.start_busy_nodes(1, "heap", worker_count=1)
-    (cluster.directory / "weight").write_text("2" if HAS_TRIGGER else "1")
-    joiner = cluster.start_node(worker_count=1)
-    wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
-    (cluster.directory / "finish").touch()
-    result = cluster.wait_for_result()["result"]
-    assert_promise(result == 8191, result)
 
 
 def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):
