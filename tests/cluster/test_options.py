@@ -18,7 +18,7 @@ PROBLEM = "--sleep-us 0 --padding 1 --defect= --solutions leaves.jsonl 100"
 RUNTIME_OPTIONS = """--job-dir job --json --workers 1 --advertise 127.0.0.2 --failure-domain rack
     --token-file token --event-log events --replicas 2 --lease-ms 3000 --leave-timeout-ms 9000
     --join-timeout-s 50 --recovery-timeout-s 20 --snapshot-interval-s 50 --checkpoint-interval-ms 100
-    --random-steals 3 --lifeline-graph hashed-rings"""
+    --random-steals 3 --lifeline-graph hashed-rings --time-limit-s 600"""
 
 
 @pytest.fixture(autouse=True)
@@ -47,7 +47,8 @@ def assert_leaf_count(process):
 
 
 def test_options_of_sequential(cluster):
-    assert_leaf_count(run_command_lines(cluster, PROGRAM, "sequential", f"--json --roll-back task {PROBLEM}"))
+    line = f"--json --roll-back task --time-limit-s 600 {PROBLEM}"
+    assert_leaf_count(run_command_lines(cluster, PROGRAM, "sequential", line))
 
 
 def test_options_of_check(cluster):
