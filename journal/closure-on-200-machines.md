@@ -10,3 +10,18 @@ congestion-aware lease, 64 nodes on limited links of one host finish without an 
 2. How many connections does a search with accumulators open, and what does it cost against a bushy tree?
 
 200 two-core machines are the smallest cluster on which the collapse was complete.
+
+## The first answer, at e558e40
+
+Single runs, with one worker on each two-core machine. The machines spend about 250 µs of CPU time on a packet, and have a round trip of about 3 ms. Every result was exact, and no node was evicted.
+
+| Run | Release 0.3.0 | e558e40 | Goal |
+|---|---|---|---|
+| Closure of 1.2 × 10^9 states | 1,199 evictions, no result | 24.9 s: 0.24 M keys per second and worker | 0.2 M |
+| Closure of 1.5 × 10^8 states on 25 machines | 3 evictions, 0.24 M | 8.3 s: 0.72 M | 200 machines reach 70% of it; they reached 33%. |
+| Closure with churn every 10 s | Lost its quorum after 37 s | 47 s; 124 leaves of at most 7.5 s | No leaver killed |
+| Bushy tree: efficiency | 92.3% | 95.0% | |
+| Reference traffic: efficiency; connections | 81.8%; 202 | 86.5%; 202 | 95% of the bushy tree's; 80 |
+
+Samples of each machine show that the static closure does most of its work in 10 s, at 55 MB/s per node. For the next 12 s the median node sends 1 MB/s and is mostly idle, while a
+few still send at the full rate. Under churn, the slowest joiner got its first task after 10.3 s.

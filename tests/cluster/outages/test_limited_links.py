@@ -4,7 +4,7 @@ import pytest
 
 from test_unique_tasks import compute_result
 
-NODE_COUNT = 10
+MEMBER_COUNT = 10
 STATE_COUNT = 1_000_000
 
 
@@ -14,7 +14,7 @@ def start_saturating_closure(cluster, network, *options):
     network.search.get_arguments = lambda: [STATE_COUNT, *options]
     for host in network.namespaces.hosts:
         network.namespaces.set_link_capacity(host, bytes_per_second=2_000_000, packets_per_second=2000)
-    nodes = [network.start_node() for _ in range(NODE_COUNT)]
+    nodes = [network.start_node() for _ in range(MEMBER_COUNT)]
     cluster.wait_for_status(lambda status: status["task_count"] >= STATE_COUNT // 20, "the first tasks")
     return nodes
 

@@ -50,7 +50,8 @@ double make_nan() {
 }
 
 template <typename Space>
-std::string format_report(const Space& space, BranchAndBoundOptions<typename Space::Value> options = {}) {
+std::string format_report(const Space& space,
+                          const BranchAndBoundOptions<typename Space::Value>& options = {}) {
   const BranchAndBound search(space, options);
   return detail::format_json(search.report(run_in_order(search).result));
 }

@@ -177,7 +177,7 @@ class BranchAndBoundTest : public ::testing::Test {
   }
 
   template <std::size_t ReportIndex>
-  static auto compute_report(BranchAndBoundOptions<Value> options, unsigned seed) {
+  static auto compute_report(const BranchAndBoundOptions<Value>& options, unsigned seed) {
     const BranchAndBound search(Space{{tree.degree, tree.height}}, options);
     return std::get<ReportIndex>(search.report(run_with_steals(search, seed).result));
   }
