@@ -50,6 +50,10 @@ function(lifeline_add_layer name)
   target_compile_definitions(lifeline_${name} PUBLIC ${LIFELINE_PRIVATE_NAMES})
   # The library handles NaN and infinities, also if a parent project or CXXFLAGS has -Ofast.
   target_compile_options(lifeline_${name} PRIVATE -fno-fast-math)
+  if(lifeline_IS_TOP_LEVEL AND NOT LIFELINE_SANITIZERS)  # The Python extension module contains the layers.
+    set_target_properties(lifeline_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+    target_compile_options(lifeline_${name} PRIVATE -fno-semantic-interposition)
+  endif()
   lifeline_set_warnings(lifeline_${name})
   lifeline_enforce_layer_order(lifeline_${name} ${LAYER_DEPENDS})
   # Users of the installed library do not need the header-only libraries that were compiled into it.

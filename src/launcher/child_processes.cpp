@@ -42,8 +42,13 @@ constexpr int exec_failure_exit_code = 127;
 
 }  // namespace
 
+std::vector<std::string>& get_program_command() {
+  static std::vector<std::string> command{get_executable_path()};
+  return command;
+}
+
 ChildProcesses::ChildProcesses(const std::filesystem::path& log_path, std::uint32_t worker_count)
-    : executable_path_(get_executable_path()), worker_count_(worker_count), earlier_pids_(list_children()) {
+    : worker_count_(worker_count), earlier_pids_(list_children()) {
   try {
     log_file_.emplace(log_path, O_WRONLY | O_CREAT | O_APPEND);
   } catch (const std::system_error& error) {
@@ -65,7 +70,8 @@ ChildProcesses::~ChildProcesses() {
 
 void ChildProcesses::start_child(NodeInstance instance, std::vector<std::string> arguments,
                                  const std::vector<unsigned>& cpus) {
-  arguments.insert(arguments.begin(), executable_path_);
+  const std::vector<std::string>& command = get_program_command();
+  arguments.insert(arguments.begin(), command.begin(), command.end());
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& text) { return text.data(); });
   // The child starts with these signals blocked, so one that precedes its handlers is not fatal.

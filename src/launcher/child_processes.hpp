@@ -25,6 +25,10 @@ struct ChildExit {
   int wait_status = 0;
 };
 
+/// The words that start this program before its subcommand: its executable, unless an interpreter changes
+/// them.
+std::vector<std::string>& get_program_command();
+
 /// The node processes of a launcher, which are copies of the running executable. The kernel kills them when
 /// the constructing thread dies. Every start, signal and exit becomes a JSON line of the process log.
 class ChildProcesses {
@@ -55,7 +59,6 @@ class ChildProcesses {
   void record_event(const ChildProcess& child, const char* event, std::uint64_t unix_time_ns,
                     std::optional<int> wait_status = std::nullopt);
 
-  std::filesystem::path executable_path_;
   std::optional<FileDescriptor> log_file_;
   std::uint32_t worker_count_;
   std::vector<pid_t> earlier_pids_;  ///< The children that are neither nodes nor orphans of theirs.
