@@ -24,6 +24,7 @@
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "runtime/listen_address.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
@@ -172,6 +173,7 @@ class ProgramCommands {
   void add_runtime_options(CLI::App& command) {
     add_common_options(command);
     add_text_option(command, "--job-dir", "DIR", "The job directory", node_.job_directory);
+    add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
     add_integer_option(command, "--workers",
                        "Compute threads of each node (default: its share of the allowed CPUs)",
                        node_.worker_count, 0, max_worker_count);
@@ -183,8 +185,12 @@ class ProgramCommands {
                         }
                       });
     command.option_defaults()->group(node_group);
-    add_parsed_option(command, "--advertise", "HOST", "Host at which other nodes reach this one",
-                      [this](const std::string& text) { node_.advertised_host = parse_host(text); });
+    CLI::Option* advertise =
+        add_parsed_option(command, "--advertise", "HOST", "Host at which other nodes reach this one",
+                          [this](const std::string& text) { node_.advertised_host = parse_host(text); });
+    add_text_option(command, "--interface", "NAME_OR_SUBNET",
+                    "Network to listen on and advertise, such as ib0 or 10.1.0.0/16", node_.network_interface)
+        ->excludes(advertise);
     add_text_option(command, "--failure-domain", "NAME", "The rack (default: from SLURM_TOPOLOGY_ADDR)",
                     node_.failure_domain);
     add_token_option(command, node_.token);
@@ -231,7 +237,6 @@ class ProgramCommands {
     add_flag_option(command, "--default-problem",
                     "Found the job with the default problem if no problem argument is given",
                     uses_default_problem_);
-    add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
@@ -368,7 +373,8 @@ class ProgramCommands {
     node_.job.initial_node_count = launcher_.node_count;
     launcher_.node_count_option = get_runtime_name(command, "--nodes");
     launcher_.node = node_;
-    launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});
+    const std::string host = node_.network_interface.empty() ? "127.0.0.1" : resolve_interface_option(node_);
+    launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = host});
     install_signal_handlers();
     start_time_limit();
     return run_launcher(launcher_);
@@ -390,7 +396,7 @@ class ProgramCommands {
       throw ArgumentError("--listen: the port must not be 0 together with --hosts");
     }
     launcher_.machine = machine_;
-    if (node_.advertised_host.empty()) {
+    if (node_.advertised_host.empty() && node_.network_interface.empty()) {
       launcher_.node_arguments.push_back(add_runtime_prefix("--advertise=" + host));
     }
   }

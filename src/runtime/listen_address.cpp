@@ -13,6 +13,9 @@ std::string choose_advertised_host(const NodeSettings& settings, const std::vect
   if (!settings.advertised_host.empty()) {
     return settings.advertised_host;
   }
+  if (!settings.network_interface.empty()) {
+    return resolve_interface_option(settings);
+  }
   if (settings.listen_address &&
       settings.listen_address->host != get_wildcard_host(settings.listen_address->host)) {
     return settings.listen_address->host;
@@ -26,8 +29,8 @@ Address bind_listener(Transport& transport, const NodeSettings& settings,
                       const std::vector<Address>& contacts, const std::optional<Address>& previous_address) {
   const std::optional<HostAndPort> previous = parse_address(previous_address.value_or(""));
   const std::string host = previous ? previous->host : choose_advertised_host(settings, contacts);
-  const HostAndPort bind_address =
-      settings.listen_address.value_or(HostAndPort{.host = get_wildcard_host(host)});
+  const HostAndPort bind_address = settings.listen_address.value_or(
+      HostAndPort{.host = settings.network_interface.empty() ? get_wildcard_host(host) : host});
   try {
     if (previous) {
       return transport.listen(format_address({.host = bind_address.host, .port = previous->port}), host);
@@ -42,6 +45,19 @@ Address bind_listener(Transport& transport, const NodeSettings& settings,
 }
 
 }  // namespace
+
+std::string resolve_interface_option(const NodeSettings& settings) try {
+  std::string host = find_interface_host(settings.network_interface);
+  const std::string listen_host = settings.listen_address ? settings.listen_address->host : host;
+  if (listen_host != host && listen_host != get_wildcard_host(host)) {
+    throw std::invalid_argument(
+        fmt::format("its address is {}, so the host of --listen must be that or {}, not {}", host,
+                    get_wildcard_host(host), listen_host));
+  }
+  return host;
+} catch (const std::invalid_argument& error) {
+  throw ArgumentError(fmt::format("--interface: {}", error.what()));
+}
 
 Address start_listening(Transport& transport, const NodeSettings& settings,
                         const std::vector<Address>& contacts,

@@ -31,6 +31,7 @@ struct NodeSettings {
   std::optional<HostAndPort> listen_address;
   std::uint16_t alias_port = 0;  ///< Of the slot, if its previous node still listens there; else 0.
   std::string advertised_host;
+  std::string network_interface;  ///< A name or a subnet, or empty.
   std::string failure_domain;
   JobSettings job;
   std::set<std::string> given_options;  ///< Such as "--replicas".

@@ -10,6 +10,8 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
+#include <asio/ip/network_v4.hpp>
+#include <asio/ip/network_v6.hpp>
 #include <asio/ip/udp.hpp>
 #include <charconv>
 #include <fstream>
@@ -27,9 +29,23 @@ constexpr std::string_view client_prefix = "client#";
 struct Interface {
   std::string name;
   asio::ip::address address;
+  bool is_loopback = false;
 };
 
-/// Returns the IPv4 interfaces that are up, without loopback.
+/// Returns nothing for other families, and for a link-local IPv6 address, whose scope differs between hosts.
+std::optional<asio::ip::address> convert_address(const sockaddr& address) {
+  if (address.sa_family == AF_INET) {
+    return asio::ip::address_v4(ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr));
+  }
+  if (address.sa_family != AF_INET6) {
+    return std::nullopt;
+  }
+  const asio::ip::address_v6 converted(
+      std::to_array(reinterpret_cast<const sockaddr_in6&>(address).sin6_addr.s6_addr));
+  return converted.is_link_local() ? std::nullopt : std::optional<asio::ip::address>(converted);
+}
+
+/// Returns the addresses of the interfaces that are up, those of IPv4 first.
 std::vector<Interface> list_interfaces() {
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) {
@@ -38,13 +54,27 @@ std::vector<Interface> list_interfaces() {
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, &freeifaddrs);
   std::vector<Interface> interfaces;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const bool is_usable = (entry->ifa_flags & IFF_RUNNING) != 0 && (entry->ifa_flags & IFF_LOOPBACK) == 0;
-    if (is_usable && entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET) {
-      const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-      interfaces.push_back({entry->ifa_name, asio::ip::address_v4(ntohl(address->sin_addr.s_addr))});
+    const bool is_up = (entry->ifa_flags & IFF_RUNNING) != 0 && entry->ifa_addr != nullptr;
+    if (const auto address = is_up ? convert_address(*entry->ifa_addr) : std::nullopt) {
+      interfaces.push_back({entry->ifa_name, *address, (entry->ifa_flags & IFF_LOOPBACK) != 0});
     }
   }
+  std::ranges::stable_sort(interfaces, {},
+                           [](const Interface& interface) { return interface.address.is_v6(); });
   return interfaces;
+}
+
+/// Throws std::system_error unless `subnet` has the form ADDRESS/PREFIX_LENGTH.
+bool is_in_subnet(const asio::ip::address& address, const std::string& subnet) {
+  const auto has_prefix = []<typename Network>(const Network& network, const auto& host) {
+    return Network(host, network.prefix_length()).canonical() == network.canonical();
+  };
+  if (subnet.find(':') == std::string::npos) {
+    const asio::ip::network_v4 network = asio::ip::make_network_v4(subnet);
+    return address.is_v4() && has_prefix(network, address.to_v4());
+  }
+  const asio::ip::network_v6 network = asio::ip::make_network_v6(subnet);
+  return address.is_v6() && has_prefix(network, address.to_v6());
 }
 
 /// Every host with containers or virtual machines has such an interface, often with the same address.
@@ -128,8 +158,31 @@ std::optional<std::string> find_local_host(const std::vector<Address>& peers, bo
   return local_host;
 }
 
+std::string find_interface_host(const std::string& name_or_subnet) {
+  const bool is_subnet = name_or_subnet.find('/') != std::string::npos;
+  std::string candidates;
+  for (const Interface& interface : list_interfaces()) {
+    try {
+      if (is_subnet ? is_in_subnet(interface.address, name_or_subnet) : interface.name == name_or_subnet) {
+        return interface.address.to_string();
+      }
+    } catch (const std::system_error&) {
+      throw std::invalid_argument(
+          fmt::format("expected a subnet such as 10.1.0.0/16, got '{}'", name_or_subnet));
+    }
+    candidates += fmt::format("{} {} ({})", candidates.empty() ? "" : ",", interface.name,
+                              interface.address.to_string());
+  }
+  throw std::invalid_argument(fmt::format("{} has no interface that is up and matches '{}'; it has{}",
+                                          asio::ip::host_name(), name_or_subnet,
+                                          candidates.empty() ? " none" : candidates));
+}
+
 std::string find_default_host() {
-  const std::vector<Interface> interfaces = list_interfaces();
+  std::vector<Interface> interfaces = list_interfaces();
+  std::erase_if(interfaces, [](const Interface& interface) {
+    return interface.is_loopback || interface.address.is_v6();
+  });
   if (interfaces.empty()) {
     return "127.0.0.1";
   }

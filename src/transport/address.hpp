@@ -30,6 +30,10 @@ bool is_client_address(const Address& address);
 /// route. Blocks until the first suitable host name is resolved, and sends no packet to a peer.
 std::optional<std::string> find_local_host(const std::vector<Address>& peers, bool accepts_loopback);
 
+/// Returns the first IP address of the local interface with that name, or in a subnet such as "10.1.0.0/16".
+/// Throws std::invalid_argument, which lists the interfaces, if there is none.
+std::string find_interface_host(const std::string& name_or_subnet);
+
 /// Returns the local IP address that other machines most probably reach, for a process with no peer yet: the
 /// interface to which the host name resolves, else that of the default route, else any that is up, else
 /// "127.0.0.1".
