@@ -7,6 +7,9 @@
 //     void execute(const Task& task, lifeline::Context<Search>& context) const;
 //   };
 //
+// With `Worker make_worker() const`, `execute` takes that thread's `Worker&` between the task and the
+// context.
+//
 // A worker runs the children of a task in reverse spawn order. For spawn order, as in a recursive search, add
 // `static constexpr bool preserves_spawn_order = true;`. A Task with `std::uint64_t get_priority() const`
 // orders the tasks that wait for a worker: the lowest value runs first.
@@ -14,9 +17,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -36,6 +41,7 @@ struct StackStorage {
   std::vector<Task> slots;
   Task* running_slot = nullptr;  ///< Where the running task came from. Null forbids an inspection.
   YieldCondition condition{};
+  TaskControl* control = nullptr;
 
   /// Returns the first new slot. Out of line, so that the compiler keeps the Context in registers.
   [[gnu::noinline, gnu::cold]] Task* grow_slots() {
@@ -104,8 +110,25 @@ class Context : public TaskEnvironment<Search> {
     return *result_;
   }
 
-  /// True once the node has its notice. A long task can then spawn its remainder and return.
+  /// True while other workers lack work, once the node has its notice, and once this task's result would be
+  /// discarded. A long task should then spawn its remainder, in several parts if it can, and return.
+  [[nodiscard]] bool should_split() const {
+    return storage_->condition.should_split(storage_->control->split_backoff);
+  }
+
+  /// True once the node has its notice, or is removed as a straggler.
   [[nodiscard]] bool is_leaving() const { return storage_->condition.is_leaving(); }
+
+  /// Once the node has its notice: the time by which this task must have returned, or it is repeated.
+  [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_leave_deadline() const {
+    return storage_->condition.get_leave_deadline();
+  }
+
+  /// Ends the round once this task has committed. Pending tasks do not run, and running ones are abandoned.
+  void finish() {
+    storage_->control->has_finished_round = true;
+    storage_->condition.end_batch();
+  }
 
  private:
   friend class detail::TaskStack<Search>;

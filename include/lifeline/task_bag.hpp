@@ -7,6 +7,7 @@
 //   };
 #pragma once
 
+#include <chrono>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -14,6 +15,7 @@
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/program.hpp"
 #include "lifeline/detail/record_buffer.hpp"
+#include "lifeline/detail/thread_workers.hpp"
 #include "lifeline/results.hpp"
 #include "lifeline/serialization.hpp"
 
@@ -157,11 +159,13 @@ class BagContext : public TaskEnvironment<Search> {
 
   BagContext(const detail::YieldCondition& condition, Result& result, const detail::RoundOf<Search>& round,
              detail::WorkerService* service, detail::Bytes* solutions = nullptr,
-             detail::RecordBuffer* records = nullptr, detail::BoundState* bound_state = nullptr)
+             detail::RecordBuffer* records = nullptr, detail::BoundState* bound_state = nullptr,
+             detail::TaskControl* control = nullptr)
       : TaskEnvironment<Search>(round, service, solutions, records),
         condition_(condition),
         result_(&result),
-        bound_state_(bound_state) {}
+        bound_state_(bound_state),
+        control_(control) {}
 
   /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
   /// relaxed load, which suffices because the signal carries no data.
@@ -170,8 +174,22 @@ class BagContext : public TaskEnvironment<Search> {
            condition_.signal->load(std::memory_order_relaxed) != condition_.expected_signal;
   }
 
-  /// True once the node has its notice. should_yield() is then true too.
+  // These are as in Context. should_yield() is true after finish(), and once the node has its notice.
+  [[nodiscard]] bool should_split() const { return condition_.should_split(control_->split_backoff); }
   [[nodiscard]] bool is_leaving() const { return condition_.is_leaving(); }
+  [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_leave_deadline() const {
+    return condition_.get_leave_deadline();
+  }
+  void finish() {
+    control_->has_finished_round = true;
+    condition_.end_batch();
+  }
+
+  /// This thread's result of the search's `make_worker`.
+  template <detail::HasWorker Self = Search>
+  [[nodiscard]] detail::WorkerOf<Self>& get_worker() const {
+    return *static_cast<detail::WorkerOf<Self>*>(control_->worker);
+  }
 
   /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
   [[nodiscard]] Result& get_result() const { return *result_; }
@@ -186,6 +204,7 @@ class BagContext : public TaskEnvironment<Search> {
   detail::YieldCondition condition_;
   Result* result_;
   detail::BoundState* bound_state_;
+  detail::TaskControl* control_;
 };
 
 /// A serializable, movable set of pending tasks. A default-constructed bag is empty, and should be cheap.

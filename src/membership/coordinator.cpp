@@ -19,7 +19,7 @@ constexpr std::size_t max_retained_voter_count = 5;
 bool is_empty(const ViewDelta& delta, const View& view) {
   return delta.removed_members.empty() && delta.changed_members.empty() && delta.new_stragglers.empty() &&
          delta.changed_shards.empty() && delta.deleted_shards.empty() && delta.voters == view.voters &&
-         !delta.completes_phase && !delta.phase && !delta.outcome && !delta.recovery;
+         !delta.completes_phase && !delta.finishes_round && !delta.phase && !delta.outcome && !delta.recovery;
 }
 
 bool changes_only_usages(ViewDelta delta, const View& view) {
@@ -185,6 +185,8 @@ void Coordinator::on_report(Report report) {
     needs_plan_ |= term > requests_.rollbacks[shard];
     requests_.rollbacks[shard] = std::max(requests_.rollbacks[shard], term);
   }
+  needs_plan_ |= report.finished_phase_count > requests_.finished_phase_count;
+  requests_.finished_phase_count = std::max(requests_.finished_phase_count, report.finished_phase_count);
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   needs_plan_ |= report.needs_key_pool && !std::exchange(requests_.needs_key_pool, true);
   for (const NodeId id : report.object_homes) {

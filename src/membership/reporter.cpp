@@ -81,6 +81,7 @@ void Reporter::relay_report(Report report) {
   for (const auto& [shard, term] : report.rollbacks) {
     batch_.rollbacks[shard] = std::max(batch_.rollbacks[shard], term);
   }
+  batch_.finished_phase_count = std::max(batch_.finished_phase_count, report.finished_phase_count);
   batch_.needs_object_pool |= report.needs_object_pool;
   batch_.needs_key_pool |= report.needs_key_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);

@@ -244,6 +244,7 @@ View apply_delta(const View& view, const ViewDelta& delta) {
     next.starting_shard = next.slots.empty() ? root_shard : next.find_member(next.slots.front())->task_shard;
   }
   next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);
+  next.is_round_finished = !delta.phase && (view.is_round_finished || delta.finishes_round);
   next.outcome = delta.outcome.value_or(view.outcome);
   check_invariant(
       next.phase.input.inline_bytes.size() <= max_inline_value_size &&

@@ -201,6 +201,7 @@ struct ViewDelta {
   std::vector<NodeId> voters;
   std::vector<Straggler> new_stragglers;
   bool completes_phase = false;
+  bool finishes_round = false;
   std::optional<PhaseDescriptor> phase;
   std::optional<RunOutcome> outcome;
   std::optional<RecoveryState> recovery;
@@ -223,6 +224,7 @@ struct View {
   ShardId starting_shard = root_shard;
   /// No task of `phase` remains and no result moves between shards, so the results can be read in any order.
   bool is_phase_complete = false;
+  bool is_round_finished = false;  ///< R243: a task of `phase` has called `finish`, so no other one runs.
   RunOutcome outcome;
   RecoveryState recovery;
   RestoredSnapshot restored_snapshot;

@@ -32,7 +32,8 @@ struct ViewRequests {
   std::set<LoadedShard> loaded_shards;
   /// Task shards whose owners must roll back (R39), each with the term that is to end.
   std::map<ShardId, Epoch> rollbacks;
-  std::set<ShardId> ready_shards;  ///< R57: pending shards whose primaries have received their views.
+  std::uint64_t finished_phase_count = 0;  ///< R243: 1 + the latest phase in which a `finish` has committed.
+  std::set<ShardId> ready_shards;          ///< R57: pending shards whose primaries have received their views.
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.

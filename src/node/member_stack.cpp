@@ -138,6 +138,7 @@ void MemberStack::on_connection_refused(const Address& address) {
 void MemberStack::begin_leave(Time finish_deadline) {
   finish_deadline_ = finish_deadline;
   context_.update_time();
+  workers_.set_leave_deadline(finish_deadline - final_checkpoint_timeout);
   tasks_.stop_workers();
   leave_report_time_ = context_.get_time() + final_checkpoint_timeout;
 }

@@ -291,6 +291,7 @@ std::optional<std::string> HomeService::poll() {
     return true;
   });
   expire_sessions();
+  erase_abandoned_marks();
   std::optional<std::string> failure;
   is_applying_earlier_terms_ = false;
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
@@ -321,6 +322,25 @@ void HomeService::release_set_up_steps(Primary& primary) {
     primary.submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::release_set_up_steps,
                                                 .phase_index = view.phase.index}),
                            Urgency::deferred);
+  }
+}
+
+bool HomeService::has_abandoned_marks() const {
+  return context_.get_view().is_round_finished &&
+         std::ranges::any_of(replication_.get_primaries(ShardKind::objects),
+                             [](const Primary* primary) { return get_object_machine(*primary).has_marks(); });
+}
+
+void HomeService::erase_abandoned_marks() {
+  if (!has_abandoned_marks() || !context_.is_due(mark_erasure_time_)) {
+    return;
+  }
+  mark_erasure_time_ = context_.schedule_after(std::chrono::milliseconds(20));
+  for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    if (primary->is_serving() && !primary->is_congested() && get_object_machine(*primary).has_marks()) {
+      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::erase_marks}),
+                              Urgency::immediate);
+    }
   }
 }
 

@@ -54,6 +54,9 @@ class HomeService {
   /// acknowledged. One of them may fail (R47).
   [[nodiscard]] bool is_applying_earlier_terms() const { return is_applying_earlier_terms_; }
 
+  /// R243: whether a finished round has left a provisional value, which no task will confirm.
+  [[nodiscard]] bool has_abandoned_marks() const;
+
   /// Whether a snapshot should start before the end of the interval.
   [[nodiscard]] bool needs_snapshot() const {
     return reply_gate_.needs_snapshot() || log_writer_.needs_snapshot();
@@ -98,6 +101,7 @@ class HomeService {
                                                   NodeId owner);
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_set_up_steps(Primary& primary);
+  void erase_abandoned_marks();
   void expire_sessions();
   /// Called once per expiry interval. Throws std::bad_alloc.
   void check_failed_replicas();
@@ -124,6 +128,7 @@ class HomeService {
   PollBudget budget_;
   UpdatePacer pacer_;
   bool is_applying_earlier_terms_ = false;
+  Time mark_erasure_time_{};
   Time expiry_time_ = never;
   Epoch expiry_epoch_ = 0;
   int failed_interval_count_ = 0;

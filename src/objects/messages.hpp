@@ -49,8 +49,9 @@ struct ObjectRequest {
     acknowledgement,
     expire_sessions,
     forward_updates,
-    release_records,      ///< Only states LogContext::durable_number.
-    release_set_up_steps  ///< Of the phases before `phase_index`.
+    release_records,       ///< Only states LogContext::durable_number.
+    release_set_up_steps,  ///< Of the phases before `phase_index`.
+    erase_marks
   };
 
   Kind kind = Kind::read_only;

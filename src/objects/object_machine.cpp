@@ -68,6 +68,7 @@ void ObjectMachine::Shared::publish_status() {
   session_count.store(state.get_session_count(), relaxed);
   has_bound_updates.store(store.has_bound_updates(), relaxed);
   has_held_updates.store(store.has_held_updates(), relaxed);
+  has_marks.store(store.has_marks(), relaxed);
   may_lack_update.store(store.may_lack_update(), relaxed);
   has_display_change.store(store.has_display_change(), relaxed);
   std::optional<std::string> read_text = store.describe_provisional_read();

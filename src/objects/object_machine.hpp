@@ -73,6 +73,7 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_kept_records() const { return shared_->has_kept_records; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
+  [[nodiscard]] bool has_marks() const { return shared_->has_marks; }
   /// False once a `release_set_up_steps` command for `phase_index` is pending.
   [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
     return std::max(shared_->large_set_up_phase_index.load(), released_phase_index_) < phase_index;
@@ -100,6 +101,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<bool> has_bound_updates = false;
     std::atomic<bool> has_kept_records = false;
     std::atomic<bool> has_held_updates = false;
+    std::atomic<bool> has_marks = false;
     std::atomic<bool> may_lack_update = false;
     std::atomic<bool> has_display_change = false;
     std::atomic<bool> has_error_text = false;  ///< `failure` or `provisional_read` has a value.

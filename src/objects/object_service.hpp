@@ -49,7 +49,8 @@ class ObjectService final : private RequestSender {
   /// Whether a deferred update has failed at this home, still may, or has yet to reach its home, so that the
   /// phase must not complete.
   [[nodiscard]] bool blocks_completion() const {
-    return failure_.has_value() || home_.is_applying_earlier_terms() || !forwarder_.is_idle();
+    return failure_.has_value() || home_.is_applying_earlier_terms() || home_.has_abandoned_marks() ||
+           !forwarder_.is_idle();
   }
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }

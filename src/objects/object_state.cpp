@@ -154,6 +154,9 @@ Execution ObjectState::execute_request(const ObjectRequest& request) {
     case ObjectRequest::Kind::release_set_up_steps:
       store_.advance_set_up_phase(request.phase_index);
       break;
+    case ObjectRequest::Kind::erase_marks:
+      store_.erase_marks();
+      break;
   }
   return {};
 }
@@ -206,6 +209,7 @@ void ObjectState::expire_sessions() {
 bool ObjectState::is_brief_request(const ObjectRequest& request) const {
   return request.kind == ObjectRequest::Kind::open_session ||
          (request.kind != ObjectRequest::Kind::forward_updates &&
+          request.kind != ObjectRequest::Kind::erase_marks &&
           store_.is_brief_batch(request.operations.get_view()));
 }
 

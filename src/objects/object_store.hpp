@@ -93,6 +93,10 @@ class ObjectStore {
   /// remains, the task that stored the value was rolled back (R28).
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
+  /// Whether a value is provisional. After erase_marks(), all of them count as confirmed.
+  [[nodiscard]] bool has_marks() const { return has_objects(mark_group); }
+  void erase_marks();
+
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
   void mark_version_1_values();
 

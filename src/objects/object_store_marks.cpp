@@ -36,6 +36,18 @@ void ObjectStore::erase_mark(const ObjectAddress& address) {
   }
 }
 
+void ObjectStore::erase_marks() {
+  std::vector<ObjectAddress> addresses;
+  if (has_marks()) {
+    groups_.at(mark_group).visit_objects([&](const StoredObject& mark) {
+      addresses.push_back({.id_high = mark.id_high, .id_low = mark.id_low});
+    });
+  }
+  for (const ObjectAddress& address : addresses) {
+    erase_mark(address);
+  }
+}
+
 void ObjectStore::announce_if_watched(const ObjectAddress& address) {
   if (const std::optional<StoredObject> record = find_object({.address = address});
       record && record->is_watched) {

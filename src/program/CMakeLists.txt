@@ -17,6 +17,7 @@ lifeline_add_layer(program
     set_up_bag.cpp
     solution_path.cpp
     spawn_comparison.cpp
+    thread_workers.cpp
     tree_sampler.cpp
     writer_detector.cpp
   DEPENDS lifeline_keys lifeline_node lifeline_os nlohmann_json::nlohmann_json)

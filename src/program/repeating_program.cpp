@@ -33,6 +33,7 @@ class RepeatingBag final : public WorkerBag {
 
   void load_chunk(BytesView chunk) override { bag_->load_chunk(chunk); }
   [[nodiscard]] bool is_empty() const override { return bag_->is_empty() && spilled_bags_.empty(); }
+  [[nodiscard]] bool has_finished_round() const override { return bag_->has_finished_round(); }
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     if (bag_->is_empty()) {
@@ -101,7 +102,8 @@ class RepeatingBag final : public WorkerBag {
     const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
     std::vector<EncodedBag> chunks =
         scope_ == RollbackScope::round ? spilled_bags_ : std::vector<EncodedBag>();
-    for (chunks.push_back(next_tasks); !chunks.empty() && !is_overdue(); chunks.pop_back()) {
+    bool has_finished = false;
+    for (chunks.push_back(next_tasks); !chunks.empty() && !has_finished && !is_overdue(); chunks.pop_back()) {
       const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
       copy->load_chunk(chunks.back().bytes);
       do {
@@ -109,7 +111,8 @@ class RepeatingBag final : public WorkerBag {
         copy->take_solutions();
         // A rollback does not take back key records.
         std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
-      } while (scope_ == RollbackScope::round && !copy->is_empty() && !is_overdue());
+        has_finished = copy->has_finished_round();
+      } while (scope_ == RollbackScope::round && !copy->is_empty() && !has_finished && !is_overdue());
     }
     return access_->roll_back(phase_.index);
   }

@@ -25,9 +25,10 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
     service->begin_phase(phase);
     const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
     LocalKeys keys;
-    for (std::optional<Bytes> chunk(std::in_place); chunk; chunk = keys.take_chunk()) {
+    for (std::optional<Bytes> chunk(std::in_place); chunk && !bag->has_finished_round();
+         chunk = keys.take_chunk()) {
       bag->load_chunk(*chunk);
-      while (!bag->is_empty()) {
+      while (!bag->is_empty() && !bag->has_finished_round()) {
         if (progress != nullptr) {
           progress->prepare_batch(condition);
         }

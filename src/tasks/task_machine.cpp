@@ -56,6 +56,9 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
     result_.merge_delta(delta);
   }
   summary_.totals.statistics.merge(progress.statistics);
+  if (progress.finishes_round) {
+    finished_round_.phase_count = checkpoint.phase_index + 1;
+  }
   solutions_.add_blocks(std::move(progress.solutions));
   solutions_.apply_command(checkpoint.solution_command, channels);
   for (Bytes& batch : progress.deferred_updates) {
@@ -185,6 +188,9 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
   std::deque<TaskPiece> pieces{summary_};
+  if (finished_round_.phase_count > 0) {
+    pieces.emplace_back(finished_round_);
+  }
   for (const SharedBytes& batch : deferred_updates_.get_batches()) {
     pieces.emplace_back(DeferredBatch{batch});
   }
@@ -201,6 +207,7 @@ std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
 void TaskMachine::restore_piece(BytesView piece) {
   std::visit(
       Overloads{[this](const TaskSummary& summary) { summary_ = summary; },
+                [this](FinishedRound round) { finished_round_ = round; },
                 [this](ReceivedFragment received) {
                   result_.receive_fragment(received.source, std::move(received.fragment));
                 },

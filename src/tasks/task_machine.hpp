@@ -70,6 +70,9 @@ class TaskMachine final : public ShardMachine {
 
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
   [[nodiscard]] const TaskSummary& get_summary() const { return summary_; }
+  [[nodiscard]] bool has_finished_round(std::uint64_t phase_index) const {
+    return finished_round_.phase_count == phase_index + 1;
+  }
   [[nodiscard]] const DeferredUpdates& get_deferred_updates() const { return deferred_updates_; }
   [[nodiscard]] const SolutionLog& get_solutions() const { return solutions_; }
   [[nodiscard]] const PartialResult& get_result() const { return result_; }
@@ -103,6 +106,7 @@ class TaskMachine final : public ShardMachine {
   std::uint64_t chunk_bytes_ = 0;
   PartialResult result_;
   TaskSummary summary_;
+  FinishedRound finished_round_;
   SolutionLog solutions_;
   DeferredUpdates deferred_updates_;
   CommittedValues values_;

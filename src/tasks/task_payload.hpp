@@ -27,7 +27,12 @@ struct DeferredBatch {
   SharedBytes bytes;
 };
 
+/// A task has finished the round of phase `phase_count` - 1.
+struct FinishedRound {
+  std::uint64_t phase_count = 0;
+};
+
 using TaskPiece = std::variant<TaskSummary, ReceivedFragment, DeferredBatch, ProgressPart, std::vector<Chunk>,
-                               SolutionLog::Piece, ValuePart>;
+                               SolutionLog::Piece, ValuePart, FinishedRound>;
 
 }  // namespace lifeline::detail

@@ -37,6 +37,7 @@ TaskService::TaskService(MemberContext& context, Messenger& messenger, Replicati
       spawns_(spawns),
       record_keeper_(context, spawns),
       drainer_(context, replication),
+      finisher_(context, replication),
       speculation_(context) {
   messenger.register_handler(this, &TaskService::on_speculative_transfer);
   workers_.reset(context_.draw_number());
@@ -55,6 +56,7 @@ void TaskService::on_view() {
   }
   own_term_ = own_term;
   speculation_.on_view();
+  finisher_.on_view();
   clear_caches_after_rollback(view);
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
@@ -132,7 +134,8 @@ std::vector<Supply> TaskService::poll(Report& report) {
     }
   }
   start_phase();
-  if (active_ != nullptr && !is_phase_begun_ && !is_stopping_) {
+  finisher_.poll(report);
+  if (active_ != nullptr && !is_phase_begun_ && !is_stopping_ && !context_.get_view().is_round_finished) {
     const bool has_chunks = !get_task_machine(*active_).get_chunks().empty();
     begin_worker_phase(has_chunks ? phase_values_.poll_phase() : phase_values_.find_phase());
   }
@@ -210,7 +213,7 @@ void TaskService::poll_checkpoint() {
     // A phase that never left this node has ended, and its wave waits for this checkpoint.
     submit_checkpoint({}, has_transfer_in_phase_ ? Urgency::deferred : Urgency::immediate);
     context_.wake_at(context_.get_time());
-  } else if (load.has_solution_batch) {
+  } else if (load.needs_checkpoint) {
     submit_checkpoint({}, Urgency::immediate);
     context_.wake_at(context_.get_time());
   } else if (checkpoint_deadline_ != never) {
@@ -415,7 +418,7 @@ bool TaskService::is_shard_idle(const Primary& primary) const {
   return machine.get_chunks().empty() && primary.has_committed_effects() &&
          primary.get_replica().get_channels().outboxes.empty() && !must_add_root_chunk(primary) &&
          machine.get_deferred_updates().is_empty() && solutions_.is_drained(primary) &&
-         !drainer_.must_move_result(primary);
+         !drainer_.must_move_result(primary) && finisher_.is_settled(primary);
 }
 
 bool TaskService::is_shard_empty(const Primary& primary) const {

@@ -9,6 +9,7 @@
 #include "tasks/pending_checkpoint.hpp"
 #include "tasks/phase_values.hpp"
 #include "tasks/record_keeper.hpp"
+#include "tasks/round_finisher.hpp"
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/spawn_tracker.hpp"
@@ -144,6 +145,7 @@ class TaskService {
   SpawnTracker::Ticket spawn_ticket_ = 0;  ///< Of the latest checkpoint.
   RecordKeeper record_keeper_;
   ShardDrainer drainer_;
+  RoundFinisher finisher_;
   Speculation speculation_;
   ShardId own_shard_ = ShardId::none;
   Epoch own_term_ = 0;

@@ -61,6 +61,7 @@ struct Progress {
   std::vector<Bytes> deferred_updates;  ///< Outputs of WorkerService::take_deferred_updates.
   WorkStatistics statistics;
   std::vector<SharedBytes> solutions;  ///< Blocks of whole lines.
+  bool finishes_round = false;         ///< A task has called `finish`.
 };
 
 struct WorkerLoad {
@@ -71,8 +72,8 @@ struct WorkerLoad {
   bool needs_work = true;
   /// No request of request_publication() or stop() is still unanswered.
   bool has_published = true;
-  /// Enough solutions wait for a checkpoint that it should not wait for its timer.
-  bool has_solution_batch = false;
+  /// Many solutions or a task's `finish` wait for a checkpoint, which should not wait for its timer.
+  bool needs_checkpoint = false;
   bool has_key_records = false;  ///< For take_key_records().
   bool is_ordered = false;       ///< Some chunk has had a priority.
   /// Each permit is with a thread that is not blocked, and a chunk waits for one.
@@ -145,6 +146,9 @@ class Workers {
 
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;
+
+  /// Tells running tasks when they must have returned. It holds for the rest of the process.
+  virtual void set_leave_deadline(Time /*deadline*/) {}
 
   /// After stop(): whether a task is still running whose result would count.
   [[nodiscard]] virtual bool has_task_to_finish() const { return get_load().busy_worker_count > 0; }

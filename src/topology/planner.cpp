@@ -95,10 +95,11 @@ void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
 }
 
 /// R39: the owner stays the primary, but begins a new term as any other primary would.
-void apply_rollbacks(View& next, const std::map<ShardId, Epoch>& rollbacks) {
+void apply_rollbacks(View& next, const std::map<ShardId, Epoch>& rollbacks, bool finishes_round) {
   for (ShardConfig& shard : next.shards) {
     if (const auto entry = rollbacks.find(shard.id);
-        entry != rollbacks.end() && entry->second == shard.term) {
+        (entry != rollbacks.end() && entry->second == shard.term) ||
+        (finishes_round && shard.kind == ShardKind::tasks && shard.owner != NodeId::none)) {
       shard.term = next.epoch;
       shard.is_first_term = false;
     }
@@ -323,7 +324,9 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_promotions(next, requests, replica_count_);
   apply_loads(next, requests);
   apply_usages(next, requests.shard_usages);
-  apply_rollbacks(next, requests.rollbacks);
+  const bool finishes_round =
+      !view.is_round_finished && requests.finished_phase_count == view.phase.index + 1;
+  apply_rollbacks(next, requests.rollbacks, finishes_round);
   apply_ready_shards(next, requests);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
@@ -344,6 +347,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   check_planned_view(view, next);
   ViewDelta delta = compute_delta(view, next);
   delta.deleted_totals = deleted_totals;
+  delta.finishes_round = finishes_round;
   return delta;
 }
 

@@ -131,6 +131,9 @@ void ChunkPool::publish(std::uint32_t worker_index, Publication publication) {
     key_records_.push_back(std::move(block));
   }
   progress_.statistics.merge(publication.statistics);
+  if (publication.finishes_round && !std::exchange(has_finished_round_, true)) {
+    progress_.finishes_round = true;
+  }
 }
 
 RecordBlocks ChunkPool::take_key_records() {

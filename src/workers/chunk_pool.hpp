@@ -27,6 +27,7 @@ struct Publication {
   Bytes solutions;
   RecordBlocks key_records;
   WorkStatistics statistics;
+  bool finishes_round = false;  ///< A task has called `finish`.
 };
 
 /// The bookkeeping behind Workers: which chunks exist, who holds them, and what changed since the last
@@ -49,6 +50,12 @@ class ChunkPool {
 
   /// Discards all chunks and uncollected progress.
   void reset(std::uint64_t chunk_origin);
+
+  void begin_phase() { has_finished_round_ = false; }
+
+  /// Whether a publication of this phase has finished the round.
+  [[nodiscard]] bool has_finished_round() const { return has_finished_round_; }
+  [[nodiscard]] bool has_uncollected_finish() const { return progress_.finishes_round; }
 
   void add_chunks(std::vector<Chunk> chunks);
 
@@ -122,6 +129,7 @@ class ChunkPool {
   RecordBlocks key_records_;
   std::size_t key_record_size_ = 0;
   std::uint64_t collection_count_ = 0;
+  bool has_finished_round_ = false;
 };
 
 }  // namespace lifeline::detail

@@ -49,6 +49,7 @@ void ProgressQueue::release_next() {
   append_elements(released_.deferred_updates, std::move(progress.deferred_updates));
   append_elements(released_.solutions, std::move(progress.solutions));
   released_.statistics.merge(progress.statistics);
+  released_.finishes_round |= progress.finishes_round;
   if (pending_deltas) {
     released_deltas_.push_back(std::move(pending_deltas));
   }

@@ -13,6 +13,9 @@ constexpr std::memory_order relaxed = std::memory_order_relaxed;
 constexpr std::uint32_t max_shares_per_worker = 63;
 
 PauseCause find_pause_cause(const ChunkPool& pool) {
+  if (pool.has_finished_round()) {
+    return PauseCause::suspension;
+  }
   if (pool.get_solution_size() >= max_solution_backlog_size) {
     return PauseCause::output_backlog;
   }
@@ -80,13 +83,16 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
   has_begun_phase_ = false;
-  requests_.is_halted_.store(false, relaxed);
+  requests_.task_signals_.is_halted.store(false, relaxed);
   invalidate_bags();
 }
 
 void Scheduler::begin_phase(const Phase& phase) {
   phase_ = std::make_shared<const Phase>(
       Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
+  requests_.task_signals_.execution_number.store(phase_->execution_number, relaxed);
+  chunk_pool_.begin_phase();
+  update_backlog();
   has_begun_phase_ = true;
   requests_.get_share_throttle().reset();
 }
@@ -123,7 +129,7 @@ void Scheduler::update_backlog() {
 }
 
 void Scheduler::stop() {
-  requests_.is_halted_.store(true, relaxed);
+  requests_.task_signals_.is_halted.store(true, relaxed);
   request_publication();
 }
 
@@ -132,7 +138,8 @@ WorkerLoad Scheduler::get_load() const {
                   .running_worker_count = requests_.is_halted() ? 0 : permits_.get_running_count(),
                   .available_chunk_count = chunk_pool_.get_available_count(),
                   .has_published = publication_request_count_ == 0,
-                  .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
+                  .needs_checkpoint = chunk_pool_.has_uncollected_finish() ||
+                                      chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
                   .has_key_records = chunk_pool_.get_key_record_size() > 0,
                   .is_ordered = chunk_pool_.is_ordered()};
   load.is_saturated = load.available_chunk_count > 0 && permits_.get_free_count() == 0 &&
@@ -146,7 +153,7 @@ WorkerLoad Scheduler::get_load() const {
 }
 
 void Scheduler::shut_down() {
-  requests_.is_halted_.store(true, relaxed);
+  requests_.task_signals_.is_halted.store(true, relaxed);
   invalidate_bags();
 }
 
@@ -175,7 +182,7 @@ bool Scheduler::publish(std::uint32_t thread_index, Publication publication, Nex
 bool Scheduler::fail_assignment(std::uint32_t thread_index) {
   const bool is_current = !requests_.is_stale(thread_index);
   if (is_current) {
-    requests_.is_halted_.store(true, relaxed);
+    requests_.task_signals_.is_halted.store(true, relaxed);
     requests_.raise_signal();
   }
   clear_publication_request(thread_index);
@@ -256,6 +263,7 @@ void Scheduler::update_demand() {
                               : get_reserve_count(worker_count_, task_duration_, chunk_pool_.is_ordered());
   const std::uint32_t consumer_count = count_usable_permits() + thief_worker_count_ + reserve_count;
   const std::uint32_t demand = consumer_count - std::min(consumer_count, chunk_pool_.get_available_count());
+  store_if_changed(requests_.task_signals_.has_demand, demand > reserve_count);
   const bool had_demand = requests_.has_demand();
   if (demand == 0 && !had_demand) {
     return;

@@ -61,7 +61,7 @@ bool SharedScheduler::Transaction::should_wake_network_thread() const {
   return load.needs_work != old_load_.needs_work || load.is_idle() != old_load_.is_idle() ||
          (load.has_published && !old_load_.has_published) ||
          (load.has_key_records && !old_load_.has_key_records) ||
-         (load.has_solution_batch && !old_load_.has_solution_batch) ||
+         (load.needs_checkpoint && !old_load_.needs_checkpoint) ||
          (scheduler.has_waiting_thief() && load.available_chunk_count > old_load_.available_chunk_count);
 }
 

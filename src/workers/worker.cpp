@@ -206,6 +206,9 @@ void Worker::run_bag() {
       get_pause_account(statistics_, cause) += count_nanoseconds(advance_time());
     } else if (!requests_->is_halted()) {
       run_batch(signal);
+      if (bag_->has_finished_round() && !bag_->is_empty()) {
+        publish_bag(NextStep::continue_chunk);  // The scheduler then pauses all workers.
+      }
     }
   }
 }
@@ -296,7 +299,8 @@ void Worker::run_batch(std::uint32_t signal) {
                                  .expected_signal = signal,
                                  .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait),
                                  .inspection_mutex = &inspection_mutex_,
-                                 .is_halted = &requests_->get_halt_flag()};
+                                 .task_signals = &requests_->get_task_signals(),
+                                 .execution_number = phase_->execution_number};
   if (!is_isolated_ && bag_->allows_inspection() && !has_confirmations()) {
     batch_state_ = BatchState::running;
   }
@@ -349,6 +353,7 @@ void Worker::publish_bag(NextStep next_step) {
   }
   Publication publication = start_publication();
   publication.held_chunk = held_chunk;
+  publication.finishes_round = bag_->has_finished_round();
   ResultDelta result = bag_->take_result_delta();
   const Duration merge_duration = get_merge_duration();
   const bool is_merge_slow = ResultCompactor::is_merge_slow(merge_duration, scheduler_->get_worker_count());

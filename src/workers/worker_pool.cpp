@@ -126,6 +126,10 @@ void WorkerPool::stop() {
   scheduler_->begin_transaction()->stop();
 }
 
+void WorkerPool::set_leave_deadline(Time deadline) {
+  scheduler_->get_requests().set_leave_deadline(WorkerClock::time_point(deadline));
+}
+
 bool WorkerPool::has_task_to_finish() const {
   const bool has_running_task = scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).has_value();
   return has_running_task && !is_discarded(get_release_time_(), get_execution_start_time());

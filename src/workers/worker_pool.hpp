@@ -71,6 +71,7 @@ class WorkerPool final : public Workers {
   PendingValue<std::vector<Bytes>> take_pending_deltas() override;
   RecordBlocks take_key_records() override;
   void stop() override;
+  void set_leave_deadline(Time deadline) override;
   [[nodiscard]] bool has_task_to_finish() const override;
   [[nodiscard]] bool needs_rollback() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "lifeline/detail/task_signals.hpp"
 #include "tasks/workers.hpp"
 #include "workers/share_throttle.hpp"
 #include "workers/spin_policy.hpp"
@@ -40,8 +41,11 @@ class WorkerRequests {
   }
 
   /// True after a stop or an exception.
-  [[nodiscard]] bool is_halted() const { return is_halted_.load(relaxed); }
-  [[nodiscard]] const std::atomic<bool>& get_halt_flag() const { return is_halted_; }
+  [[nodiscard]] bool is_halted() const { return task_signals_.is_halted.load(relaxed); }
+  [[nodiscard]] const TaskSignals& get_task_signals() const { return task_signals_; }
+  void set_leave_deadline(WorkerClock::time_point deadline) {
+    task_signals_.leave_deadline.store(deadline, relaxed);
+  }
 
   [[nodiscard]] PauseCause get_pause_cause() const {
     const PauseCause pool_cause = pool_pause_cause_.load(relaxed);
@@ -117,13 +121,13 @@ class WorkerRequests {
 
   // Busy workers read this cache line between tasks, so it is written only for a new request.
   alignas(cache_line_size) std::atomic<std::uint32_t> signal_ = 0;
-  std::atomic<bool> is_halted_ = false;
   std::atomic<bool> has_reserve_ = false;
   std::atomic<std::uint64_t> collection_count_ = 0;
   std::uint32_t worker_count_;
   std::vector<ThreadState> threads_;
 
   alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
+  TaskSignals task_signals_;
   std::atomic<std::uint32_t> shares_per_worker_ = 0;
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
   ShareThrottle share_throttle_;

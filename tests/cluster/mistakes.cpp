@@ -108,6 +108,18 @@ SEARCH(void execute(const Task&, auto&);)                  // error: the search 
 SEARCH(int execute(const Task&, auto&) const;)             // error: `execute` must return void
 SEARCH(bool execute(Task&&, auto&) const;)                 // error: `execute` must return void
 SEARCH(static long execute(Task&, auto&);)                 // error: `execute` must return void
+SEARCH(Counter make_worker() const; void execute(const Task&, Counter&, auto&) const;)
+SEARCH(static Counter make_worker(); static void execute(Task, auto&, auto&);)
+SEARCH(Counter make_worker() const; void execute(Task, const Counter&, auto&) const;)
+SEARCH(Counter make_worker(); void execute(Task, Counter&, auto&) const;)        // error: `make_worker` must
+SEARCH(Counter& make_worker() const; void execute(Task, Counter&, auto&) const;) // error: `make_worker` must
+SEARCH(int make_worker() const; void execute(Task, int&, auto&) const;)          // error: `make_worker` must
+SEARCH(Counter make_worker(int) const;)                    // error: `make_worker` must
+SEARCH(private: Counter make_worker() const;)              // error: `make_worker` must
+SEARCH(Counter make_worker() const;)                       // error: with `make_worker` needs `void execute
+SEARCH(Counter make_worker() const; void execute(Task, Counter, auto&) const;)   // error: with `make_worker` needs `void execute
+SEARCH(Counter make_worker() const; int execute(Task, Counter&, auto&) const;)   // error: `execute` must return void
+SEARCH(void execute(Task, Counter&, auto&) const;)         // error: the search needs `void execute
 SEARCH(private: using Round = int;)                        // error: `Round` must
 SEARCH(private: struct Bag;)                               // error: `Bag` must
 SEARCH(using Round = int; Round set_up(auto&) const; Task make_root(Round) const;)
@@ -157,6 +169,16 @@ CONSTRUCTED(Enumeration, int get_solution(const State&) const;)         // error
 ENUMERATION(void visit(const State&, Result) const;)       // error: `void visit(const State&, Result&) const`
 ENUMERATION(int visit(const State&, Result&) const;)       // error: `void visit(const State&, Result&) const`
 ENUMERATION(int get_key(State&) const;)                    // error: `get_key` must
+ENUMERATION(Counter make_worker() const; void visit(const State&, Result&, Counter&) const;)
+ENUMERATION(Counter make_worker();)                        // error: `make_worker` must
+ENUMERATION(void visit(const State&, Result&, Counter&) const;) // error: `void visit(const State&, Result&) const`
+ENUMERATION(Counter make_worker() const; void visit(const State&, Result&, Counter) const;) // error: must take the worker as `Worker&`
+ENUMERATION(Counter make_worker() const; void visit(const State&, Result, Counter&) const;) // error: changes must be a reference
+OPTIMIZATION(Counter make_worker() const; bool make_next_child(State&, State&, Value, Counter&) const;)
+OPTIMIZATION(Counter make_worker() const; bool make_next_child(State, State&, Counter&) const;) // error: changes must be a reference
+MOVES(Counter make_worker() const; int make_cursor(const State&, Counter&) const; Value get_bound(const State&, Counter&) const;)
+DECISION(Counter make_worker() const; bool is_solution(const State&, Counter&) const;)
+DECISION(private: Counter make_worker() const;)            // error: `make_worker` must
 DECISION(private: int get_key(const State&) const;)        // error: `get_key` must
 DECISION(int get_key(const State&) const;)
 DECISION(int get_key(const State&) const; int get_cost() const;) // error: `get_cost` must

@@ -14,6 +14,7 @@
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/application.hpp"
 #include "lifeline/detail/key_record.hpp"
+#include "lifeline/detail/task_signals.hpp"
 
 namespace lifeline::detail {
 
@@ -85,13 +86,30 @@ struct YieldCondition {
   const std::atomic<std::uint32_t>* signal = nullptr;
   std::uint32_t expected_signal = 0;
   std::uint64_t task_limit = 0;
-  std::mutex* inspection_mutex = nullptr;        ///< See WorkerBag::isolate_running_task.
-  const std::atomic<bool>* is_halted = nullptr;  ///< Null unless a node's worker runs the bag.
+  std::mutex* inspection_mutex = nullptr;     ///< See WorkerBag::isolate_running_task.
+  const TaskSignals* task_signals = nullptr;  ///< Null unless a node's worker runs the bag.
+  std::uint64_t execution_number = 0;         ///< That of the bag's Phase.
 
-  /// A relaxed load suffices, because the flag carries no data.
   [[nodiscard]] bool is_leaving() const {
-    return is_halted != nullptr && is_halted->load(std::memory_order_relaxed);
+    return task_signals != nullptr && task_signals->is_halted.load(std::memory_order_relaxed);
   }
+
+  [[nodiscard]] bool should_split(SplitBackoff& backoff) const {
+    return task_signals != nullptr &&
+           (is_leaving() ||
+            task_signals->execution_number.load(std::memory_order_relaxed) != execution_number ||
+            (task_signals->has_demand.load(std::memory_order_relaxed) && backoff.request_split()));
+  }
+
+  [[nodiscard]] std::optional<TaskSignals::Clock::time_point> get_leave_deadline() const {
+    const TaskSignals::Clock::time_point deadline =
+        task_signals != nullptr ? task_signals->leave_deadline.load(std::memory_order_relaxed)
+                                : TaskSignals::no_deadline;
+    return deadline != TaskSignals::no_deadline ? std::optional(deadline) : std::nullopt;
+  }
+
+  /// Makes the running task the last one of its batch. The signal only grows.
+  void end_batch() { --expected_signal; }
 
   [[gnu::noinline, gnu::cold]] void wait_for_inspection() const {
     const std::scoped_lock lock(*inspection_mutex);
@@ -147,6 +165,9 @@ class WorkerBag {
   virtual std::uint64_t process_tasks(const YieldCondition& condition) = 0;
 
   [[nodiscard]] virtual bool is_empty() const = 0;
+
+  /// Whether a task has called `finish`. It was the last one of its batch, and no further task should start.
+  [[nodiscard]] virtual bool has_finished_round() const { return false; }
 
   /// Extrapolates from the latest encoding or loaded chunk, in constant time.
   [[nodiscard]] virtual std::uint64_t estimate_encoded_size() const { return 0; }

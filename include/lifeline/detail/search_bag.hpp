@@ -30,12 +30,14 @@ class SearchBag final : public WorkerBag {
   using Result = typename Search::Result;
   using Round = RoundOf<Search>;
 
+  /// `workers` is needed if the search has `make_worker`.
   SearchBag(const Search& search, std::shared_ptr<const Round> round,
             std::shared_ptr<const ResultIdentity<Result>> result_identity, WorkerService* service,
-            bool has_solution_file = false)
+            bool has_solution_file = false, const ThreadWorkers* workers = nullptr)
       : search_(&search),
         round_(std::move(round)),
         service_(service),
+        workers_(workers),
         has_solution_file_(has_solution_file),
         result_(std::move(result_identity)) {}
 
@@ -72,11 +74,18 @@ class SearchBag final : public WorkerBag {
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
-                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_);
+                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_,
+                               &control_);
+    if constexpr (HasWorker<Search>) {
+      control_.worker = std::addressof(workers_->get_worker(*search_));
+    }
     records_.begin_batch(condition);
-    return bag_.process(*search_, context);
+    const std::uint64_t task_count = bag_.process(*search_, context);
+    control_.split_backoff.end_batch(bag_.size());
+    return task_count;
   }
 
+  [[nodiscard]] bool has_finished_round() const override { return control_.has_finished_round; }
   [[nodiscard]] bool is_empty() const override { return bag_.size() == 0; }
   [[nodiscard]] std::uint64_t estimate_encoded_size() const override { return estimate_size(bag_.size()); }
 
@@ -362,11 +371,13 @@ class SearchBag final : public WorkerBag {
   const Search* search_;
   std::shared_ptr<const Round> round_;
   WorkerService* service_;
+  const ThreadWorkers* workers_;
   bool has_solution_file_;
   Bytes solutions_;
   RecordBuffer records_;
   Bag bag_{};
   BoundState bound_state_;
+  TaskControl control_;
   WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;
   double entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded or loaded bag.

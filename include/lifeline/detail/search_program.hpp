@@ -361,7 +361,8 @@ class SearchProgram final : public Program,
             });
           }
           return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
-                                                     get_result_identity(), service, !solution_path_.empty());
+                                                     get_result_identity(), service, !solution_path_.empty(),
+                                                     &workers_);
         },
         get_searches());
   }
@@ -480,6 +481,7 @@ class SearchProgram final : public Program,
   mutable std::mutex search_mutex_;
   mutable std::optional<Problem> problem_;  ///< The search may point into it.
   mutable std::optional<Searches> searches_;
+  ThreadWorkers workers_;  ///< They may point into the search.
   mutable std::atomic<bool> has_searches_ = false;
   mutable std::uint64_t search_fingerprint_ = 0;
   mutable std::exception_ptr construction_error_;

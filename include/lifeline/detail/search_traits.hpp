@@ -80,12 +80,15 @@ using BagOf = decltype(make_root_bag(std::declval<const Search&>(), std::declval
 // NOLINTBEGIN(readability-function-cognitive-complexity, readability-else-after-return): flat lists of checks.
 template <typename Search, typename Task = typename Search::Task>
 consteval bool check_task_members() {
-  LIFELINE_REQUIRE("the search needs `void execute(const Task&, lifeline::Context<Search>&) const`",
-      requires(const Search& search, Task task, Context<Search>& context) { search.execute(task, context); } ||
-      requires(const Search& search, Task task, Context<Search>& context) { search.execute(std::move(task), context); })
+  LIFELINE_REQUIRE("the search needs `void execute(const Task&, lifeline::Context<Search>&) const`; only a search with "
+      "`make_worker` gets a `Worker&`", HasWorker<Search> || ExecutesTask<Search, Task&> || ExecutesTask<Search, Task&&>)
+  LIFELINE_REQUIRE("a search with `make_worker` needs `void execute(const Task&, Worker&, lifeline::Context<Search>&) const`",
+      (ExecutesTask<Search, Task&> || ExecutesTask<Search, Task&&>) &&
+      !requires(const Search& search, Task task, Context<Search>& context) {
+        search.execute(std::move(task), {}, context);
+        requires !requires { search.execute(std::move(task), WorkerReference<WorkerOf<Search>>(), context); }; })
   LIFELINE_REQUIRE("`execute` must return void, because a task returns nothing to its parent; pass the value to `context.add`",
-      !requires(const Search& search, Task task, Context<Search>& context) { { search.execute(task, context) } -> NonVoid; } &&
-      !requires(const Search& search, Task task, Context<Search>& context) { { search.execute(std::move(task), context) } -> NonVoid; })
+      !requires { requires NonVoid<ExecuteResult<Search, Task&>>; } && !requires { requires NonVoid<ExecuteResult<Search, Task&&>>; })
   LIFELINE_REQUIRE_OPTIONAL(Task, get_priority, "std::uint64_t get_priority() const", HasPriority<Task>)
   LIFELINE_REQUIRE_OPTIONAL(Search, preserves_spawn_order, "static constexpr bool preserves_spawn_order",
       LIFELINE_IS_FLAG(Search, preserves_spawn_order))
@@ -147,6 +150,7 @@ consteval bool check_search() {
   LIFELINE_REQUIRE_OPTIONAL(Search, emits_solutions, "static constexpr bool emits_solutions", LIFELINE_IS_FLAG(Search, emits_solutions))
   LIFELINE_REQUIRE_OPTIONAL(Search, stops_at_target, "bool stops_at_target() const",
       requires(const Search& search) { { search.stops_at_target() } -> std::convertible_to<bool>; })
+  LIFELINE_REQUIRE(LIFELINE_DESCRIBE_WORKER, HasWorker<Search> || !declares_worker<Search>())
   LIFELINE_REQUIRE_OPTIONAL(Search, Bag, "struct Bag", HasBag<Search>)  // NOLINT(*-identifier-naming)
   if constexpr (HasBag<Search>) {
     return check_bag<Search>();

@@ -28,6 +28,29 @@ template <typename T>
   }
 }
 
+/// Calls `execute`, with the thread's worker if the search has one.
+template <typename Search, typename Task>
+  requires(!HasWorker<Search>)
+[[gnu::always_inline]] inline auto invoke_execute(const Search& search, Task&& task, void* /*worker*/,
+                                                  Context<Search>& context)
+    -> decltype(search.execute(std::forward<Task>(task), context)) {
+  return search.execute(std::forward<Task>(task), context);
+}
+
+template <HasWorker Search, typename Task>
+[[gnu::always_inline]] inline auto invoke_execute(const Search& search, Task&& task, void* worker,
+                                                  Context<Search>& context)
+    -> decltype(search.execute(std::forward<Task>(task), std::declval<WorkerOf<Search>&>(), context)) {
+  return search.execute(std::forward<Task>(task), *static_cast<WorkerOf<Search>*>(worker), context);
+}
+
+template <typename Search, typename TaskArgument>
+using ExecuteResult = decltype(detail::invoke_execute(
+    std::declval<const Search&>(), std::declval<TaskArgument>(), nullptr, std::declval<Context<Search>&>()));
+
+template <typename Search, typename TaskArgument>
+concept ExecutesTask = requires { typename ExecuteResult<Search, TaskArgument>; };
+
 /// The TaskBag that implements the simple interface. Before each task it records, with plain stores, what
 /// another thread needs to publish for the worker if that task turns out to be long.
 template <typename Search>
@@ -115,9 +138,7 @@ class TaskStack {
 
   /// `execute` must not change the running task.
   static consteval bool allows_inspection() {
-    return std::is_trivially_copyable_v<Task> ||
-           (std::copyable<Task> && requires(const Search& search, const Task& task,
-                                            Context<Search>& context) { search.execute(task, context); });
+    return std::is_trivially_copyable_v<Task> || (std::copyable<Task> && ExecutesTask<Search, const Task&>);
   }
 
   /// See WorkerBag::isolate_running_task. `result` is the one that process() was given.
@@ -152,6 +173,7 @@ class TaskStack {
   [[gnu::always_inline]] std::uint64_t execute_tasks(const Search& search,
                                                      const BagContext<Search>& bag_context, Result& result) {
     storage_.condition = bag_context.condition_;
+    storage_.control = bag_context.control_;
     Context<Search> context(storage_, size_, result, bag_context);
     std::uint64_t remaining_task_count = storage_.condition.task_limit;
     do {
@@ -180,21 +202,22 @@ class TaskStack {
     } else if constexpr (allows_inspection()) {
       running_task_ = std::move(*context.top_);
       std::atomic_ref(storage_.running_slot).store(context.top_, std::memory_order_release);
-      search.execute(std::as_const(running_task_), context);
+      detail::invoke_execute(search, std::as_const(running_task_), get_worker(), context);
     } else {
       Task task = std::move(*context.top_);
       call_execute(search, task, context);
     }
   }
 
-  [[gnu::always_inline]] static void call_execute(const Search& search, Task& task,
-                                                  Context<Search>& context) {
-    if constexpr (requires { search.execute(std::move(task), context); }) {
-      search.execute(std::move(task), context);
+  [[gnu::always_inline]] void call_execute(const Search& search, Task& task, Context<Search>& context) {
+    if constexpr (ExecutesTask<Search, Task&&>) {
+      detail::invoke_execute(search, std::move(task), get_worker(), context);
     } else {
-      search.execute(task, context);
+      detail::invoke_execute(search, task, get_worker(), context);
     }
   }
+
+  [[nodiscard]] void* get_worker() const { return HasWorker<Search> ? storage_.control->worker : nullptr; }
 
   StackStorage<Task> storage_;
   std::size_t size_ = 0;  ///< The first `size_` slots hold tasks, and the last of those runs next.

@@ -66,9 +66,11 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 
 }  // namespace detail
 
-/// The search for an optimal solution of `Space`.
-template <typename Space>
+/// The search for an optimal solution of `UserSpace`.
+template <typename UserSpace>
 class BranchAndBound {
+  using Space = detail::SkeletonSpace<UserSpace>;
+
   static_assert(!detail::check_optimization_space<Space>() || OptimizationSpace<Space>);
   static_assert(!detail::NarrowsValue<Space>,
                 "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
@@ -99,7 +101,7 @@ class BranchAndBound {
   static constexpr bool has_chunk_bounds = true;
 
   /// Throws InputError for invalid `options`.
-  explicit BranchAndBound(Space space, Options options = {})
+  explicit BranchAndBound(UserSpace space, Options options = {})
       : space_(std::move(space)), options_(std::move(options)) {
     detail::check_initial_solution_member<Space>();
     options_.check_values();
@@ -129,13 +131,13 @@ class BranchAndBound {
     }
   }
 
-  [[nodiscard]] const Space& get_space() const { return space_; }
+  [[nodiscard]] const UserSpace& get_space() const { return space_; }
 
   /// For `check`, which then does not compare the fields of the result that depend on timing.
   [[nodiscard]] bool stops_at_target() const { return options_.target || options_.has_gap(); }
 
   /// For the fingerprint of the search.
-  [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
+  [[nodiscard]] std::tuple<const UserSpace&, const Options&> tie_parts() const { return {space_, options_}; }
 
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 

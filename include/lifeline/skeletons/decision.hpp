@@ -43,7 +43,7 @@ struct ForwardedTree<Space> {
 };
 
 /// The optimization in which every solution has the value 1.
-template <typename Space>
+template <typename UserSpace, typename Space = SkeletonSpace<UserSpace>>
 struct DecisionAdapter : ForwardedTree<Space> {
   static_assert(!check_tree<Space>() || DecisionSpace<Space>);
 
@@ -53,7 +53,7 @@ struct DecisionAdapter : ForwardedTree<Space> {
   using LifelineAdapter = void;
   static constexpr Goal goal = Goal::maximize;
 
-  [[nodiscard]] const Space& tie_parts() const { return space; }
+  [[nodiscard]] const UserSpace& tie_parts() const { return space; }
   [[nodiscard]] State make_root() const { return space.make_root(); }
   [[nodiscard]] static Value get_bound(const State& /*state*/) { return 1; }
   [[nodiscard]] std::optional<Value> get_value(const State& state) const {

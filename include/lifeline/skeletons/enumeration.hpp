@@ -23,9 +23,11 @@ concept EnumerationSpace =
     detail::UnboundedTree<Space> && requires(const Space& space, const typename Space::State& state,
                                              typename Space::Result& result) { space.visit(state, result); };
 
-/// The search that counts every state of `Space` in the result exactly once.
-template <typename Space>
+/// The search that counts every state of `UserSpace` in the result exactly once.
+template <typename UserSpace>
 class Enumeration {
+  using Space = detail::SkeletonSpace<UserSpace>;
+
   static_assert(!detail::check_enumeration_space<Space>() || EnumerationSpace<Space>);
   static_assert(!detail::HasCosts<Space>,
                 "lifeline: an Enumeration cannot have `get_cost`, because the timing decides which dominated "
@@ -39,10 +41,10 @@ class Enumeration {
   static constexpr bool emits_solutions =
       requires(const Space& space, const State& state) { space.get_solution(state); };
 
-  explicit Enumeration(Space space) : space_(std::move(space)) { detail::check_solution_member<Space>(); }
+  explicit Enumeration(UserSpace space) : space_(std::move(space)) { detail::check_solution_member<Space>(); }
 
   /// For the fingerprint of the search.
-  [[nodiscard]] const Space& tie_parts() const { return space_; }
+  [[nodiscard]] const UserSpace& tie_parts() const { return space_; }
 
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 

@@ -4,6 +4,7 @@
 #include "lifeline/skeletons/frame_stack.hpp"
 #include "lifeline/skeletons/keyed_states.hpp"
 #include "lifeline/skeletons/move_stack.hpp"
+#include "lifeline/skeletons/worker_space.hpp"
 
 namespace lifeline::detail {
 

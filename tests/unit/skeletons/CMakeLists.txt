@@ -1,5 +1,5 @@
 lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp keys_test.cpp
-                  user_state_test.cpp
+                  user_state_test.cpp worker_space_test.cpp
                   DEPENDS lifeline_program)
 lifeline_add_test(bounds_test SOURCES bounds_test.cpp DEPENDS lifeline_program)
 

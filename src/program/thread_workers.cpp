@@ -1,0 +1,65 @@
+#include "lifeline/detail/thread_workers.hpp"
+
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace lifeline::detail {
+
+struct ThreadWorkers::Registry {
+  /// Destroys the worker of the thread that owns it.
+  struct ThreadEntry {
+    std::shared_ptr<Registry> registry;
+
+    ~ThreadEntry() {
+      const std::scoped_lock lock(registry->mutex);
+      registry->workers.erase(std::this_thread::get_id());
+    }
+  };
+
+  std::mutex mutex;  ///< Held while a worker is destroyed, so that its owner outlives that.
+  std::map<std::thread::id, std::shared_ptr<void>> workers;
+
+  void destroy_workers() {
+    const std::scoped_lock lock(mutex);
+    workers.clear();
+  }
+};
+
+ThreadWorkers::ThreadWorkers() : registry_(std::make_shared<Registry>()) {}
+
+ThreadWorkers& ThreadWorkers::operator=(const ThreadWorkers& other) {
+  if (this != &other) {
+    std::exchange(registry_, std::make_shared<Registry>())->destroy_workers();
+  }
+  return *this;
+}
+
+ThreadWorkers::~ThreadWorkers() {
+  registry_->destroy_workers();
+}
+
+void* ThreadWorkers::find_worker() const {
+  const std::scoped_lock lock(registry_->mutex);
+  const auto entry = registry_->workers.find(std::this_thread::get_id());
+  if (entry == registry_->workers.end()) {
+    return nullptr;
+  }
+  last_registry = registry_.get();
+  last_worker = entry->second.get();
+  return last_worker;
+}
+
+void* ThreadWorkers::add_worker(std::shared_ptr<void> worker) const {
+  thread_local std::vector<std::unique_ptr<Registry::ThreadEntry>> thread_entries;
+  thread_entries.emplace_back(
+      new Registry::ThreadEntry{registry_});  // NOLINT(*-use-emplace, *-owning-memory)
+  {
+    const std::scoped_lock lock(registry_->mutex);
+    registry_->workers[std::this_thread::get_id()] = std::move(worker);
+  }
+  return find_worker();
+}
+
+}  // namespace lifeline::detail
