@@ -151,6 +151,9 @@ class CallExecutor {
   virtual ~CallExecutor() = default;
   virtual void start_call(const CallPointer& call, bool is_set_up) = 0;
   virtual void wait_for_call(const Call& call) = 0;
+
+  /// Updates `is_done` without waiting, if no other thread does that.
+  virtual void poll_call(const Call& /*call*/) {}
 };
 
 /// Applies an operation to `state`, which is null for an absent object, and appends the result to `result`.

@@ -220,6 +220,10 @@ class WorkerBag {
   virtual RecordBlocks take_key_records() { return {}; }
   [[nodiscard]] virtual std::size_t get_key_record_size() const { return 0; }
 
+  // A bag in a worker process has a WorkerService of its own there. These two mirror that class's functions.
+  virtual void set_cache_epoch(std::uint64_t /*cache_epoch*/) {}
+  virtual Bytes take_deferred_updates() { return {}; }
+
   [[nodiscard]] virtual bool allows_inspection() const { return false; }
 
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
@@ -268,6 +272,13 @@ class Program : public Application {
 
   /// Returns the stack space for the program's tasks, results and other values that are local variables.
   [[nodiscard]] virtual std::size_t get_value_stack_size() const { return 0; }
+
+  /// If false, a node runs the search in worker processes (src/processes).
+  [[nodiscard]] virtual bool is_thread_safe() const { return true; }
+
+  /// Returns the command line of the process from which they are forked, or nothing for this executable.
+  /// Requires load_problem().
+  [[nodiscard]] virtual std::vector<std::string> get_template_command() const { return {}; }
 
   /// `service` may be null, and must outlive the bag.
   [[nodiscard]] virtual std::unique_ptr<WorkerBag> make_bag(const Phase& phase,

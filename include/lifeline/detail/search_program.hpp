@@ -65,6 +65,27 @@ Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& re
   return encoding;
 }
 
+/// False if `T`, one of its alternatives, or the space of a skeleton has `is_thread_safe = false`.
+template <typename T>
+constexpr bool declares_thread_safety() {
+  LIFELINE_ASSERT_OPTIONAL(T, is_thread_safe, "static constexpr bool is_thread_safe",
+                           LIFELINE_IS_FLAG(T, is_thread_safe));
+  if constexpr (LIFELINE_IS_FLAG(T, is_thread_safe)) {
+    if (!T::is_thread_safe) {
+      return false;
+    }
+  }
+  if constexpr (SkeletonSearch<T>) {
+    return declares_thread_safety<std::remove_cvref_t<decltype(std::declval<const T&>().tie_parts())>>();
+  } else if constexpr (is_specialization<T, std::tuple> || is_specialization<T, std::variant>) {
+    return []<template <typename...> typename List, typename... Parts>(List<Parts...>*) {
+      return (declares_thread_safety<std::remove_cvref_t<Parts>>() && ...);
+    }(static_cast<T*>(nullptr));
+  } else {
+    return true;
+  }
+}
+
 /// The phases of one search.
 template <typename Search>
 struct SearchPhases {
@@ -265,6 +286,10 @@ class SearchProgram final : public Program,
 
   [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
     return has_searches() ? std::optional(search_fingerprint_) : std::nullopt;
+  }
+
+  [[nodiscard]] bool is_thread_safe() const override {
+    return declares_thread_safety<Problem>() && declares_thread_safety<Searches>();
   }
 
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }

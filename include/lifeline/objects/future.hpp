@@ -45,8 +45,12 @@ class [[nodiscard]] Future {
     }
   }
 
-  /// Acquire: the result precedes the flag.
-  [[nodiscard]] bool is_ready() const { return call_->is_done.load(std::memory_order_acquire) != 0; }
+  [[nodiscard]] bool is_ready() const {
+    if (!is_done()) {
+      executor_->poll_call(*call_);
+    }
+    return is_done();
+  }
 
   /// Waits for the operation. Throws ObjectError.
   T get_result() const {  // NOLINT(modernize-use-nodiscard): callers may only wait.
@@ -55,8 +59,11 @@ class [[nodiscard]] Future {
   }
 
  private:
+  /// Acquire: the result precedes the flag.
+  [[nodiscard]] bool is_done() const { return call_->is_done.load(std::memory_order_acquire) != 0; }
+
   void wait_until_ready() const {
-    if (!is_ready()) {
+    if (!is_done()) {
       executor_->wait_for_call(*call_);
     }
   }
