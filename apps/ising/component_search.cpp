@@ -19,7 +19,9 @@ Options make_round_options(const Options& options) {
   return {.window = options.window,
           .max_solution_count = add_entry(options.max_solution_count),
           .is_deterministic = options.is_deterministic,
-          .best_count = options.best_count ? std::optional(add_entry(*options.best_count)) : std::nullopt};
+          .best_count = options.best_count ? std::optional(add_entry(*options.best_count)) : std::nullopt,
+          .order = options.order,
+          .queue_memory_mib = options.queue_memory_mib};
 }
 
 }  // namespace

@@ -13,8 +13,6 @@ constexpr Duration min_interval = 10ms;
 constexpr int reports_per_age = 20;
 /// Keeps the results that a node sends below 250 kB/s.
 constexpr Duration interval_per_result_byte = 4us;
-/// A list is abridged to `piece_bytes`. A single witness above this size prevents all reports.
-constexpr std::size_t max_abridged_size = std::size_t{4} << 20U;
 
 /// Runs user code. Its exception is ignored here, since the end of the phase runs the same code and reports
 /// it.
@@ -139,8 +137,7 @@ PendingValue<BoundTracker::Summary> BoundTracker::combine_summaries(std::vector<
   strand_.post_operation([total, reporter = reporter_,
                           incumbent = gateway_.find_record(make_address("incumbent"))] {
     Bytes result;
-    if (!try_user_code([&] { result = reporter->abridge_results(total->results, incumbent, piece_bytes); }) ||
-        result.size() > max_abridged_size) {
+    if (!try_user_code([&] { result = reporter->abridge_results(total->results, incumbent, piece_bytes); })) {
       *total = {};
     } else {
       total->results = {SharedBytes(std::move(result))};

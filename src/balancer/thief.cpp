@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint32_t max_extra_attempt_count = 16;
 constexpr int order_interval_divisor = 128;
 constexpr Duration min_phase_age = std::chrono::milliseconds(128);
+constexpr Duration max_best_first_age = std::chrono::milliseconds(512);
 /// The mean load averages about this many answers, and the watermark is this fraction of it.
 constexpr double load_sample_count = 16;
 constexpr double watermark_fraction = 1.0 / 3;
@@ -78,7 +79,7 @@ void Thief::poll(const std::vector<Supply>& supplies, std::optional<std::uint8_t
     lifelines_.register_demand(*unserved_hop_count + 1, {});
   }
   if (load.is_ordered) {
-    request_earlier_chunks();
+    request_earlier_chunks(load.is_best_first);
   }
 }
 
@@ -191,13 +192,16 @@ Duration Thief::get_reply_timeout() const {
 
 // The interval grows with the phase, so the number of requests is logarithmic in its duration. It also
 // grows with the node count, since a large cluster loses more to the transfers.
-void Thief::request_earlier_chunks() {
+// A best-first search needs a constant rate, or the node with the best bounds falls behind alone.
+void Thief::request_earlier_chunks(bool is_best_first) {
   if (!context_.is_due(order_request_time_)) {
     return;
   }
   const Duration phase_age = std::max(context_.get_time() - phase_start_time_, min_phase_age);
   const auto dimension_count = static_cast<int>(std::bit_width(context_.get_view().slots.size() - 1));
-  order_request_time_ = context_.schedule_after(phase_age * dimension_count / order_interval_divisor);
+  order_request_time_ =
+      context_.schedule_after(std::min(phase_age, is_best_first ? max_best_first_age : phase_age) *
+                              dimension_count / order_interval_divisor);
   if (const std::uint64_t priority = workers_.get_latest_priority(); priority != 0) {
     messenger_.send(victims_.choose_victim(), EarlierChunkRequest{.priority = priority});
   }

@@ -68,7 +68,7 @@ class Thief {
   void poll_stealing(Stealing& stealing, const WorkerLoad& load, std::uint64_t pending_size);
   void poll_waiting();
   void send_request(std::uint64_t pending_size);
-  void request_earlier_chunks();
+  void request_earlier_chunks(bool is_best_first);
   [[nodiscard]] std::uint32_t get_worker_count() const;
   [[nodiscard]] std::uint64_t get_watermark() const;
   [[nodiscard]] Duration get_reply_timeout() const;

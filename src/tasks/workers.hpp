@@ -76,6 +76,7 @@ struct WorkerLoad {
   bool needs_checkpoint = false;
   bool has_key_records = false;  ///< For take_key_records().
   bool is_ordered = false;       ///< Some chunk has had a priority.
+  bool is_best_first = false;    ///< The priorities are bounds.
   /// Each permit is with a thread that is not blocked, and a chunk waits for one.
   bool is_saturated = false;
 
@@ -131,7 +132,8 @@ class Workers {
   /// Like withdraw_chunks(), but withdraws every second available chunk whose priority is below `priority`.
   virtual std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority) = 0;
 
-  /// Returns the highest priority value of a chunk that a worker holds, or 0 if none has a priority.
+  /// Returns the highest priority value of a chunk that a worker holds, or 0 if none has a priority. In a
+  /// best-first search it is at most that of the earliest available chunk.
   [[nodiscard]] virtual std::uint64_t get_latest_priority() const = 0;
 
   virtual Progress collect_progress() = 0;

@@ -92,6 +92,15 @@ std::vector<SharedBytes> ChunkPool::take_chunks_to_merge(std::uint32_t worker_in
   return chunks;
 }
 
+std::optional<SharedBytes> ChunkPool::take_earliest_chunk(std::uint32_t worker_index) {
+  if (prioritized_chunks_.empty()) {
+    return std::nullopt;
+  }
+  Chunk chunk = count_removal(std::move(prioritized_chunks_.extract(prioritized_chunks_.begin()).mapped()));
+  workers_[worker_index].merged_ids.push_back(chunk.id);
+  return std::move(chunk.bytes);
+}
+
 void ChunkPool::publish(std::uint32_t worker_index, Publication publication) {
   WorkerRecord& worker = workers_[worker_index];
   check_invariant(worker.held_chunk.has_value(), "a publishing worker holds a chunk");

@@ -67,6 +67,9 @@ class ChunkPool {
   /// received ones and of those that it released. Returns them, the one that would run last first.
   std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t worker_index);
 
+  /// Adds the earliest available chunk with a priority to the one that `worker_index` holds.
+  std::optional<SharedBytes> take_earliest_chunk(std::uint32_t worker_index);
+
   /// Replaces the chunk that `worker_index` holds.
   void publish(std::uint32_t worker_index, Publication publication);
 
@@ -79,6 +82,10 @@ class ChunkPool {
 
   /// See Workers::get_latest_priority.
   [[nodiscard]] std::uint64_t get_latest_priority() const;
+  /// Of the available chunks. UINT64_MAX if none has a priority.
+  [[nodiscard]] std::uint64_t get_earliest_priority() const {
+    return prioritized_chunks_.empty() ? UINT64_MAX : prioritized_chunks_.begin()->first;
+  }
   [[nodiscard]] bool is_ordered() const { return is_ordered_; }
 
   Progress collect_progress();

@@ -65,6 +65,7 @@ Grants Scheduler::dispatch(Time now) {
   update_backlog();
   store_if_changed(requests_.used_thread_count_, chunk_pool_.get_worker_count());
   store_if_changed(requests_.available_size_, chunk_pool_.get_available_size());
+  update_queue_signals();
   update_demand();
   return grants;
 }
@@ -195,6 +196,10 @@ std::vector<SharedBytes> Scheduler::take_chunks_to_merge(std::uint32_t thread_in
                                           : chunk_pool_.take_chunks_to_merge(thread_index);
 }
 
+std::optional<SharedBytes> Scheduler::take_earliest_chunk(std::uint32_t thread_index) {
+  return requests_.is_stale(thread_index) ? std::nullopt : chunk_pool_.take_earliest_chunk(thread_index);
+}
+
 SpareSlot Scheduler::reserve_slot() {
   const SpareSlot slot = threads_.reserve_slot();
   if (slot.thread_index == chunk_pool_.get_worker_count()) {
@@ -255,6 +260,15 @@ Grant Scheduler::assign_chunk(Time now) {
     assignment.makes_all_workers_busy = started_worker_count_ == worker_count_;
   }
   return {.thread_index = thread_index, .assignment = std::move(assignment)};
+}
+
+void Scheduler::update_queue_signals() {
+  // The pool, the task shard and the allocator each keep a record of a chunk.
+  constexpr std::uint64_t chunk_overhead = 320;
+  TaskSignals& signals = requests_.task_signals_;
+  store_if_changed(signals.available_size,
+                   chunk_pool_.get_available_size() + (chunk_overhead * chunk_pool_.get_available_count()));
+  store_if_changed(signals.earliest_priority, chunk_pool_.get_earliest_priority());
 }
 
 void Scheduler::update_demand() {

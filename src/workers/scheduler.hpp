@@ -100,6 +100,9 @@ class Scheduler {
   /// See ChunkPool::take_chunks_to_merge. Returns nothing to a stale thread.
   std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t thread_index);
 
+  /// See ChunkPool::take_earliest_chunk. Returns nothing to a stale thread.
+  std::optional<SharedBytes> take_earliest_chunk(std::uint32_t thread_index);
+
   /// See ThreadSet::reserve_slot.
   SpareSlot reserve_slot();
 
@@ -134,6 +137,7 @@ class Scheduler {
 
   Grant assign_job();
   Grant assign_chunk(Time now);
+  void update_queue_signals();
   void update_demand();
   void update_backlog();
   void make_idle(std::uint32_t thread_index);

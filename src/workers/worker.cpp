@@ -188,7 +188,8 @@ void Worker::run_bag() {
       return;
     }
     // At the end of a time slice, the worker exchanges its bag for the earliest chunk of the pool.
-    if (requests_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_))) {
+    if (requests_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_) &&
+                                   bag_->get_order_request() != OrderRequest::keep_tasks)) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::wait_for_chunk);
       return;
@@ -205,6 +206,7 @@ void Worker::run_bag() {
       std::this_thread::sleep_for(pause_poll_interval);
       get_pause_account(statistics_, cause) += count_nanoseconds(advance_time());
     } else if (!requests_->is_halted()) {
+      load_earlier_chunk();
       run_batch(signal);
       if (bag_->has_finished_round() && !bag_->is_empty()) {
         publish_bag(NextStep::continue_chunk);  // The scheduler then pauses all workers.
@@ -226,6 +228,16 @@ void Worker::merge_available_chunks() {
   }
   for (const EncodedBag& bag : own_bags) {
     bag_->load_chunk(bag.bytes);
+  }
+}
+
+void Worker::load_earlier_chunk() {
+  if (bag_->get_order_request() != OrderRequest::load_chunk) {
+    return;
+  }
+  if (std::optional<SharedBytes> chunk = scheduler_->begin_transaction()->take_earliest_chunk(index_)) {
+    origin_ = {.phase = origin_.phase, .chunk = std::move(*chunk)};
+    bag_->load_chunk(origin_.chunk.get_view());
   }
 }
 
@@ -275,6 +287,7 @@ void Worker::serve_requests() {
              must_publish_records() ||
              pacing_.is_publication_due(time_, requests_->has_publication_request(index_) ||
                                                    has_confirmations() ||
+                                                   bag_->get_order_request() == OrderRequest::publish_tasks ||
                                                    bag_->count_result_entries() >= max_private_entry_count)) {
     publish_bag(NextStep::continue_chunk);
   }

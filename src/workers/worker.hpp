@@ -40,6 +40,7 @@ class Worker final : private WaitListener {
   void run_assignment(const Assignment& assignment);
   void run_bag();
   void merge_available_chunks();
+  void load_earlier_chunk();
   void fail_assignment(std::string message);
 
   /// Serves the requests that are pending before a batch.

@@ -15,7 +15,8 @@ constexpr Duration collection_interval = reclaim_delay / 10;
 }  // namespace
 
 WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options)
-    : get_release_time_(options.get_release_time ? options.get_release_time : [] { return Time{}; }),
+    : program_(program),
+      get_release_time_(options.get_release_time ? options.get_release_time : [] { return Time{}; }),
       scheduler_(std::make_shared<SharedScheduler>(options)),
       threads_(std::make_unique<WorkerThreads>(scheduler_, std::move(program), options)) {}
 
@@ -90,7 +91,10 @@ std::vector<Chunk> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
 }
 
 std::uint64_t WorkerPool::get_latest_priority() const {
-  return scheduler_->lock()->get_chunk_pool().get_latest_priority();
+  const auto scheduler = scheduler_->lock();
+  const ChunkPool& pool = scheduler->get_chunk_pool();
+  return std::min(pool.get_latest_priority(),
+                  program_->is_best_first() ? pool.get_earliest_priority() : UINT64_MAX);
 }
 
 Progress WorkerPool::collect_progress() {
@@ -153,6 +157,7 @@ void WorkerPool::set_pause_cause(PauseCause cause) {
 
 WorkerLoad WorkerPool::get_load() const {
   WorkerLoad load = scheduler_->lock()->get_load();
+  load.is_best_first = load.is_ordered && program_->is_best_first();
   if (load.is_idle() && queue_.get_next_release_time() != never) {
     load.busy_worker_count = 1;  // The shard still has the chunks that the held progress removes.
   }

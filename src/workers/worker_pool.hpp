@@ -107,6 +107,7 @@ class WorkerPool final : public Workers {
   template <typename Withdraw>
   std::vector<Chunk> withdraw_released_chunks(const Withdraw& withdraw);
 
+  std::shared_ptr<const Program> program_;
   std::function<Time()> get_release_time_;
   ProgressQueue queue_;
   /// Key records with their release times. One that a killed child has falsified could never be taken back.

@@ -127,7 +127,6 @@ class WorkerRequests {
   std::vector<ThreadState> threads_;
 
   alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
-  TaskSignals task_signals_;
   std::atomic<std::uint32_t> shares_per_worker_ = 0;
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
   ShareThrottle share_throttle_;
@@ -140,6 +139,7 @@ class WorkerRequests {
   std::atomic<std::uint64_t> low_watermark_ = 0;
   std::atomic<std::uint32_t> used_thread_count_ = 0;  ///< No later element of `threads_` has had a bag.
 
+  TaskSignals task_signals_;
   alignas(cache_line_size) std::atomic<std::uint64_t> available_size_ = 0;  ///< That of the chunk pool.
 };
 

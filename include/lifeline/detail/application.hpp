@@ -74,19 +74,30 @@ struct PhaseOutcome {
   SharedBytes output;
 };
 
-/// Describes an unfinished optimization. Both functions are thread-safe, and run user code.
+/// A solution from outside, as an operand for the record `incumbent`.
+struct Proposal {
+  std::uint64_t type_id = 0;
+  Bytes record{};
+  std::string value{};  ///< JSON.
+};
+
+/// Describes an unfinished optimization. All functions are thread-safe, and run user code.
 class ProgressReporter {
  public:
   virtual ~ProgressReporter() = default;
 
   /// Combines partial results and the state of the record `incumbent`, each of which may be empty. Drops all
-  /// solutions but the best as far as they exceed `max_size` bytes.
+  /// solutions but the best as far as they exceed `max_size` bytes. Of a best one above 4 MiB, only the value
+  /// remains.
   [[nodiscard]] virtual Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
                                               std::size_t max_size) const = 0;
 
   /// `result` is from abridge_results().
   [[nodiscard]] virtual SearchProgress report_progress(const Phase& phase, BytesView result,
                                                        ProgressBounds bounds) const = 0;
+
+  /// Evaluates the witness in `json_text`. Throws InputError unless the search can use it. Takes no lock.
+  [[nodiscard]] virtual Proposal evaluate_proposal(std::string_view /*json_text*/) const { return {}; }
 };
 
 /// Called on the network thread only.

@@ -1,6 +1,7 @@
 // The type-erased view that the runtime and the workers have of a user's program.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -121,6 +122,19 @@ struct EncodedBag {
   std::uint64_t priority = 0;  ///< 0 if the search defines no order. Otherwise, a lower value runs first.
 };
 
+/// Returns the priority of a chunk whose bag has `bag_priority`.
+inline std::uint64_t make_chunk_priority(std::uint64_t bag_priority) {
+  return std::min<std::uint64_t>(bag_priority, UINT64_MAX - 1) + 1;
+}
+
+/// What a bag with a private queue asks of its worker between two batches.
+enum class OrderRequest : std::uint8_t {
+  none,
+  keep_tasks,     ///< Its time slice should not end now.
+  publish_tasks,  ///< Its queue is large.
+  load_chunk,     ///< The earliest available chunk precedes its tasks.
+};
+
 /// The result of a worker's tasks since its previous publication.
 struct ResultDelta {
   Bytes bytes{};  ///< An input of ResultAccumulator::merge.
@@ -189,7 +203,9 @@ class WorkerBag {
   /// True if the encoded bags have priorities.
   [[nodiscard]] virtual bool is_ordered() const { return false; }
 
-  /// True if the bag has `split_top` and no priorities. Only such a bag loads a chunk while it holds tasks.
+  [[nodiscard]] virtual OrderRequest get_order_request() const { return OrderRequest::none; }
+
+  /// True if the bag has `split_top` and no priorities, so that it can load any chunk while it holds tasks.
   [[nodiscard]] virtual bool is_plain_stack() const { return false; }
 
   /// Cuts an oversized bag into chunks of bounded size, keeps the one that runs first, and returns its
@@ -260,6 +276,9 @@ class Program : public Application {
 
   /// Whether the search stops at any solution that is good enough, so that its `value` depends on timing.
   [[nodiscard]] virtual bool stops_at_target() const { return false; }
+
+  /// Whether the priorities of chunks are their bounds. False until `make_search` has returned.
+  [[nodiscard]] virtual bool is_best_first() const { return false; }
 
   /// Runs `make_search` unless it has run. Propagates its exception, also in later calls.
   virtual void construct_search() const {}

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 #include <memory>
 #include <vector>
 
@@ -24,7 +23,7 @@ inline constexpr std::size_t min_parallel_bag_size = std::size_t{16} << 20U;
 
 /// The WorkerBag of a search phase.
 template <typename Search>
-class SearchBag final : public WorkerBag {
+class SearchBag : public WorkerBag {
  public:
   using Bag = BagOf<Search>;
   using Result = typename Search::Result;
@@ -44,7 +43,7 @@ class SearchBag final : public WorkerBag {
   void load_chunk(BytesView chunk) override {
     if constexpr (HasBounds<Search>) {
       BoundRank& bound = bound_state_.bag_bound;
-      bound = std::min(is_empty() ? BoundRank::infeasible : bound, read_chunk_bound(chunk));
+      bound = std::min(bag_.size() == 0 ? BoundRank::infeasible : bound, read_chunk_bound(chunk));
     }
     if (chunk.empty()) {
       bag_.merge(make_root_bag(*search_, *round_));
@@ -73,16 +72,8 @@ class SearchBag final : public WorkerBag {
   }
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
-    BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
-                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_,
-                               &control_);
-    if constexpr (HasWorker<Search>) {
-      control_.worker = std::addressof(workers_->get_worker(*search_));
-    }
-    records_.begin_batch(condition);
-    const std::uint64_t task_count = bag_.process(*search_, context);
-    control_.split_backoff.end_batch(bag_.size());
-    return task_count;
+    return run_batch(condition,
+                     [this](const Search& search, auto& context) { return bag_.process(search, context); });
   }
 
   [[nodiscard]] bool has_finished_round() const override { return control_.has_finished_round; }
@@ -197,6 +188,44 @@ class SearchBag final : public WorkerBag {
     }
   }
 
+ protected:
+  std::uint64_t run_batch(const YieldCondition& condition, const auto& process) {
+    BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
+                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_,
+                               &control_);
+    if constexpr (HasWorker<Search>) {
+      control_.worker = std::addressof(workers_->get_worker(*search_));
+    }
+    records_.begin_batch(condition);
+    const std::uint64_t task_count = process(*search_, context);
+    control_.split_backoff.end_batch(bag_.size());
+    return task_count;
+  }
+
+  [[nodiscard]] virtual std::uint64_t compute_priority(const Bag& bag, BoundRank /*bound*/) const {
+    if constexpr (has_priority) {
+      return make_chunk_priority(bag.get_priority());
+    } else {
+      return 0;
+    }
+  }
+
+  [[nodiscard]] EncodedBag encode_chunk(const Bag& bag, BoundRank bound) const {
+    EncodedBag encoded{.bytes = {}, .priority = compute_priority(bag, bound)};
+    encoded.bytes.reserve(estimate_size(std::min(bag.size(), 2 * get_chunk_entry_count())) + 16);
+    Encoder encoder(encoded.bytes);
+    if constexpr (HasBounds<Search>) {
+      encoder.write(std::pair(ChunkKind::bounded_bag, bound));
+    } else {
+      encoder.write(ChunkKind::bag);
+    }
+    encoder.write(bag);
+    return encoded;
+  }
+
+  Bag bag_{};               // NOLINT(*-non-private-member-variables-in-classes)
+  BoundState bound_state_;  // NOLINT(*-non-private-member-variables-in-classes)
+
  private:
   static constexpr bool is_inspectable = requires { requires !HasBag<Search> && Bag::allows_inspection(); };
   static constexpr bool has_priority = requires(const Bag& bag) { bag.get_priority(); };
@@ -250,20 +279,11 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] EncodedBag encode_chunk(const Bag& bag) const {
-    EncodedBag encoded;
-    encoded.bytes.reserve(estimate_size(std::min(bag.size(), 2 * get_chunk_entry_count())) + 16);
-    Encoder encoder(encoded.bytes);
     if constexpr (HasBounds<Search>) {
-      encoder.write(std::pair(ChunkKind::bounded_bag, search_->tighten_bound(bag, bound_state_.bag_bound)));
+      return encode_chunk(bag, search_->tighten_bound(bag, bound_state_.bag_bound));
     } else {
-      encoder.write(ChunkKind::bag);
+      return encode_chunk(bag, BoundRank::unbounded);
     }
-    encoder.write(bag);
-    if constexpr (has_priority) {
-      encoded.priority =
-          std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
-    }
-    return encoded;
   }
 
   void isolate_top(Bag& bag, std::vector<EncodedBag>& output) {
@@ -375,8 +395,6 @@ class SearchBag final : public WorkerBag {
   bool has_solution_file_;
   Bytes solutions_;
   RecordBuffer records_;
-  Bag bag_{};
-  BoundState bound_state_;
   TaskControl control_;
   WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;

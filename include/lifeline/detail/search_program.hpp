@@ -47,6 +47,7 @@ inline std::size_t count_part_bytes(ResultParts parts) {
 template <typename Search, typename Result = typename Search::Result>
 Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& results, BytesView incumbent,
                         std::size_t max_size) {
+  constexpr std::size_t max_reported_witness_size = std::size_t{4} << 20U;
   SearchAccumulator<Result> accumulator;
   accumulator.merge(encode(ResultKind::search, search.convert_incumbent(incumbent)));
   for (const SharedBytes& result : results) {
@@ -55,11 +56,10 @@ Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& re
   Bytes encoding = accumulator.encode_result();
   while (encoding.size() > max_size) {
     auto [kind, result] = decode<std::pair<ResultKind, Result>>(encoding);
-    if (result.solutions.size() <= 1) {
+    if (result.solutions.size() <= 1 && encoding.size() <= max_reported_witness_size) {
       break;
     }
-    result.solutions.erase(std::next(result.solutions.begin(), std::ssize(result.solutions) / 2),
-                           result.solutions.end());
+    result.abridge_solutions();
     encoding = encode(kind, result);
   }
   return encoding;
@@ -83,6 +83,15 @@ constexpr bool declares_thread_safety() {
     }(static_cast<T*>(nullptr));
   } else {
     return true;
+  }
+}
+
+template <typename Search>
+std::unique_ptr<WorkerBag> make_search_bag(const Search& search, auto... arguments) {
+  if constexpr (requires { search.make_worker_bag(search, arguments...); }) {
+    return search.make_worker_bag(search, std::move(arguments)...);
+  } else {
+    return std::make_unique<SearchBag<Search>>(search, std::move(arguments)...);
   }
 }
 
@@ -282,6 +291,15 @@ class SearchProgram final : public Program,
         get_searches());
   }
 
+  [[nodiscard]] bool is_best_first() const override {
+    if constexpr (has_chunk_bounds) {
+      return has_searches() &&
+             std::visit([](const auto& search) { return search.is_best_first(); }, *searches_);
+    } else {
+      return false;
+    }
+  }
+
   void construct_search() const override { get_searches(); }
 
   [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
@@ -337,6 +355,18 @@ class SearchProgram final : public Program,
         get_searches());
   }
 
+  [[nodiscard]] Proposal evaluate_proposal(std::string_view json_text) const override {
+    return std::visit(
+        [&]<typename Search>(const Search& search) -> Proposal {
+          if constexpr (has_chunk_bounds && std::is_same_v<RoundOf<Search>, NoRound>) {
+            return search.evaluate_proposal(json_text);
+          } else {
+            throw InputError("a search with rounds takes a witness only at its start");
+          }
+        },
+        get_searches());
+  }
+
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
     return finish_phase_from_parts(phase, {&result, 1});
   }
@@ -385,9 +415,8 @@ class SearchProgram final : public Program,
               return service != nullptr ? service->run_set_up(phase, set_up) : set_up();
             });
           }
-          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
-                                                     get_result_identity(), service, !solution_path_.empty(),
-                                                     &workers_);
+          return make_search_bag(search, this->template get_round<Search>(phase), get_result_identity(),
+                                 service, !solution_path_.empty(), &workers_);
         },
         get_searches());
   }
@@ -437,6 +466,9 @@ class SearchProgram final : public Program,
 
   /// The first caller constructs the search. After an exception, a second attempt would bypass R168.
   const Searches& get_searches() const {
+    if (has_searches()) {
+      return *searches_;
+    }
     const std::scoped_lock lock(search_mutex_);
     if (!has_searches() && !construction_error_) {
       try {

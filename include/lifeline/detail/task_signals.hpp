@@ -19,6 +19,10 @@ struct TaskSignals {
   /// That of the current Phase. The result of a task with another one is discarded.
   std::atomic<std::uint64_t> execution_number = 0;
   std::atomic<Clock::time_point> leave_deadline = no_deadline;
+
+  // Of the node's available chunks. These change often, and only a best-first search reads them.
+  alignas(64) std::atomic<std::uint64_t> available_size = 0;  ///< Their memory, in bytes.
+  std::atomic<std::uint64_t> earliest_priority = UINT64_MAX;
 };
 
 /// Keeps a task from splitting without end. One that only spawns itself again feeds no idle worker, and may

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "lifeline/global_ref.hpp"
+#include "lifeline/skeletons/best_first_bag.hpp"
 #include "lifeline/skeletons/bound_verifier.hpp"
 #include "lifeline/skeletons/pruning_rule.hpp"
 #include "lifeline/skeletons/pruning_visitor.hpp"
@@ -66,13 +67,13 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 
 }  // namespace detail
 
-/// The search for an optimal solution of `UserSpace`.
-template <typename UserSpace>
+/// The search for an optimal solution of `Space`.
+template <typename Space>
 class BranchAndBound {
-  using Space = detail::SkeletonSpace<UserSpace>;
+  using SkeletonSpace = detail::SkeletonSpace<Space>;
 
-  static_assert(!detail::check_optimization_space<Space>() || OptimizationSpace<Space>);
-  static_assert(!detail::NarrowsValue<Space>,
+  static_assert(!detail::check_optimization_space<SkeletonSpace>() || OptimizationSpace<SkeletonSpace>);
+  static_assert(!detail::NarrowsValue<SkeletonSpace>,
                 "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
                 "`get_display_value` must "
                 "have the type `Value`");
@@ -81,10 +82,10 @@ class BranchAndBound {
   using State = typename Space::State;
   using Value = typename Space::Value;
   using Witness =
-      std::remove_cvref_t<decltype(std::declval<const Space&>().get_witness(std::declval<State&>()))>;
+      std::remove_cvref_t<decltype(std::declval<const SkeletonSpace&>().get_witness(std::declval<State&>()))>;
   using Options = BranchAndBoundOptions<Value>;
   using Result = BestSolutions<Value, Witness, Space::goal>;
-  using Output = decltype(detail::get_display_value(std::declval<const Space&>(), Value{}));
+  using Output = decltype(detail::get_display_value(std::declval<const SkeletonSpace&>(), Value{}));
   using Report = std::variant<OptimumReport<Output, Witness>, WindowReport<Output, Witness>,
                               TargetReport<Output, Witness>, GapReport<Output, Witness>>;
 
@@ -96,14 +97,14 @@ class BranchAndBound {
   using Incumbent = Record<Value, detail::IncumbentWitness<Witness, Output>, Objective::is_maximized>;
 
  public:
-  using Bag = detail::SkeletonBag<Space, Value, true, BestValue>;
+  using Bag = detail::SkeletonBag<SkeletonSpace, Value, true, BestValue>;
 
   static constexpr bool has_chunk_bounds = true;
 
   /// Throws InputError for invalid `options`.
-  explicit BranchAndBound(UserSpace space, Options options = {})
+  explicit BranchAndBound(Space space, Options options = {})
       : space_(std::move(space)), options_(std::move(options)) {
-    detail::check_initial_solution_member<Space>();
+    detail::check_initial_solution_member<SkeletonSpace>();
     options_.check_values();
     for (const auto& [is_set, name] : {std::pair(options_.window.has_value(), "--window"),
                                        {options_.best_count.has_value(), "--best"},
@@ -113,31 +114,38 @@ class BranchAndBound {
         check_option(name);
       }
     }
+    if (detail::HasKeys<SkeletonSpace> && is_best_first()) {
+      throw InputError(
+          "--order best-first cannot be used in a search with `get_key`, whose states wait at their keys");
+    }
     parse_given_solution();
   }
 
   /// Throws InputError if `Space` rules out the option `name`. The command line is checked before a job
   /// starts.
   static void check_option(std::string_view name) {
-    if (detail::HasCosts<Space> && (name == "--window" || name == "--best" || name == "--deterministic")) {
+    if (detail::HasCosts<SkeletonSpace> &&
+        (name == "--window" || name == "--best" || name == "--deterministic")) {
       throw InputError(
           std::string(name) +
           " cannot be used in a search with `get_cost`, which drops solutions depending on the timing");
     }
-    if (!detail::EvaluatesWitnesses<Space> && name == "--initial-solution") {
+    if (!detail::EvaluatesWitnesses<SkeletonSpace> && name == "--initial-solution") {
       throw InputError(
           "--initial-solution needs a space with "
           "`std::optional<Value> evaluate_witness(const Witness&) const`");
     }
   }
 
-  [[nodiscard]] const UserSpace& get_space() const { return space_; }
+  [[nodiscard]] const Space& get_space() const { return space_; }
+
+  [[nodiscard]] bool is_best_first() const { return options_.order == SearchOrder::best_first; }
 
   /// For `check`, which then does not compare the fields of the result that depend on timing.
   [[nodiscard]] bool stops_at_target() const { return options_.target || options_.has_gap(); }
 
   /// For the fingerprint of the search.
-  [[nodiscard]] std::tuple<const UserSpace&, const Options&> tie_parts() const { return {space_, options_}; }
+  [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
@@ -161,10 +169,43 @@ class BranchAndBound {
 
   /// For the runtime. States that wait at their keys have no chunk, so only the root's bound covers them.
   [[nodiscard]] detail::BoundRank tighten_bound(const Bag& bag, detail::BoundRank inherited_bound) const {
-    if constexpr (detail::HasKeys<Space>) {
+    if constexpr (detail::HasKeys<SkeletonSpace>) {
       return inherited_bound;
     } else {
       return detail::tighten_bag_bound(space_, bag, inherited_bound);
+    }
+  }
+
+  /// For the runtime: returns the bag of a worker of `Search`, which is this class or derives from it.
+  /// `check` verifies bounds along a path, so it needs the depth-first order.
+  template <typename Search>
+  [[nodiscard]] std::unique_ptr<detail::WorkerBag> make_worker_bag(const Search& search,
+                                                                   auto... arguments) const {
+    if constexpr (!detail::HasKeys<SkeletonSpace> && Search::has_chunk_bounds) {
+      if (is_best_first() && !detail::verifies_spaces) {
+        return std::make_unique<detail::BestFirstBag<Search, SkeletonSpace>>(
+            space_, std::uint64_t{options_.queue_memory_mib} << 20U, search, std::move(arguments)...);
+      }
+    }
+    return std::make_unique<detail::SearchBag<Search>>(search, std::move(arguments)...);
+  }
+
+  /// For the runtime: see ProgressReporter.
+  [[nodiscard]] detail::Proposal evaluate_proposal(std::string_view json_text) const {
+    if constexpr (detail::EvaluatesWitnesses<SkeletonSpace>) {
+      auto [value, witness] = detail::parse_solution(space_, json_text);
+      const Output output = get_display_value(value);
+      if (Objective::is_better(*get_pruning_rule().get_threshold({}, {}), value)) {
+        throw InputError("its value " + detail::format_json(output) +
+                         " misses the target or the objective limit");
+      }
+      return {.type_id = detail::get_type_id<Incumbent>(),
+              .record = detail::encode(Incumbent{detail::normalize_key(value, detail::record_value_role),
+                                                 {std::move(witness), output}}),
+              .value = detail::format_json(output)};
+    } else {
+      throw InputError(
+          "the job's space has no `std::optional<Value> evaluate_witness(const Witness&) const`");
     }
   }
 
@@ -182,7 +223,7 @@ class BranchAndBound {
   template <typename Round>
   [[nodiscard]] detail::SearchProgress report_progress(const Round& /*round*/, const Result& result,
                                                        detail::ProgressBounds bounds) const {
-    if constexpr (detail::HasKeys<Space>) {
+    if constexpr (detail::HasKeys<SkeletonSpace>) {
       bounds.pending_bound = detail::BoundRank::unbounded;
     }
     return format_progress(result, std::is_same_v<Round, detail::NoRound> ? result.get_proven_bound(bounds)
@@ -196,12 +237,13 @@ class BranchAndBound {
     if (has_bound) {
       progress.proven_bound = detail::format_json(get_display_value(Objective::get_value(bound)));
     }
-    if (!result.solutions.empty()) {
-      const auto& [value, witness] = *result.solutions.begin();
-      progress.value = detail::format_json(get_display_value(value));
-      progress.witness = detail::format_json_if_printable(witness);
+    if (const std::optional<Value> value = result.find_best_value()) {
+      progress.value = detail::format_json(get_display_value(*value));
       progress.gap =
-          has_bound ? detail::format_json(detail::compute_gap(value, Objective::get_value(bound))) : "";
+          has_bound ? detail::format_json(detail::compute_gap(*value, Objective::get_value(bound))) : "";
+      if (!result.solutions.empty() && result.solutions.begin()->value == *value) {
+        progress.witness = detail::format_json_if_printable(result.solutions.begin()->witness);
+      }
     }
     if (options_.has_list()) {
       progress.solutions = detail::format_json_if_printable(report_list(result, {}).solutions);
@@ -226,7 +268,7 @@ class BranchAndBound {
   }
 
   void parse_given_solution() {
-    if constexpr (detail::EvaluatesWitnesses<Space>) {
+    if constexpr (detail::EvaluatesWitnesses<SkeletonSpace>) {
       try {
         if (options_.initial_solution) {
           given_solution_ = detail::parse_solution(space_, *options_.initial_solution);
@@ -267,24 +309,28 @@ class BranchAndBound {
     return report;
   }
 
+  template <typename Context>
+  auto make_visitor(Context& context, BestValue& best_value) const {
+    return detail::PruningVisitor<BranchAndBound, SkeletonSpace, Context>(*this, context, best_value);
+  }
+
   /// Returns `traverse(visitor)`.
   template <typename Context>
   std::uint64_t call_with_visitor(Context& context, BestValue& best_value, const auto& traverse) const {
-    using Visitor = detail::PruningVisitor<BranchAndBound, Space, Context>;
     if (detail::verifies_spaces) [[unlikely]] {
-      return call_with_verifier(context, Visitor(*this, context, best_value), traverse);
+      return call_with_verifier(context, make_visitor(context, best_value), traverse);
     }
-    return traverse(detail::adapt_visitor<Bag>(space_, context, Visitor(*this, context, best_value)));
+    return traverse(detail::adapt_visitor<Bag>(space_, context, make_visitor(context, best_value)));
   }
 
   template <typename Visitor>
   [[gnu::noinline]] std::uint64_t call_with_verifier(auto& context, Visitor visitor,
                                                      const auto& traverse) const {
     return traverse(detail::adapt_visitor<Bag>(
-        space_, context, detail::BoundVerifier<Space, Visitor>(space_, std::move(visitor))));
+        space_, context, detail::BoundVerifier<SkeletonSpace, Visitor>(space_, std::move(visitor))));
   }
 
-  Space space_;
+  SkeletonSpace space_;
   Options options_;
   std::optional<Solution<Value, Witness>> given_solution_;
   GlobalRef<Incumbent> incumbent_{"incumbent"};

@@ -23,28 +23,30 @@ concept EnumerationSpace =
     detail::UnboundedTree<Space> && requires(const Space& space, const typename Space::State& state,
                                              typename Space::Result& result) { space.visit(state, result); };
 
-/// The search that counts every state of `UserSpace` in the result exactly once.
-template <typename UserSpace>
+/// The search that counts every state of `Space` in the result exactly once.
+template <typename Space>
 class Enumeration {
-  using Space = detail::SkeletonSpace<UserSpace>;
+  using SkeletonSpace = detail::SkeletonSpace<Space>;
 
-  static_assert(!detail::check_enumeration_space<Space>() || EnumerationSpace<Space>);
-  static_assert(!detail::HasCosts<Space>,
+  static_assert(!detail::check_enumeration_space<SkeletonSpace>() || EnumerationSpace<SkeletonSpace>);
+  static_assert(!detail::HasCosts<SkeletonSpace>,
                 "lifeline: an Enumeration cannot have `get_cost`, because the timing decides which dominated "
                 "states are visited");
 
  public:
   using State = typename Space::State;
   using Result = typename Space::Result;
-  using Bag = detail::SkeletonBag<Space, std::monostate, false>;
+  using Bag = detail::SkeletonBag<SkeletonSpace, std::monostate, false>;
 
   static constexpr bool emits_solutions =
-      requires(const Space& space, const State& state) { space.get_solution(state); };
+      requires(const SkeletonSpace& space, const State& state) { space.get_solution(state); };
 
-  explicit Enumeration(UserSpace space) : space_(std::move(space)) { detail::check_solution_member<Space>(); }
+  explicit Enumeration(Space space) : space_(std::move(space)) {
+    detail::check_solution_member<SkeletonSpace>();
+  }
 
   /// For the fingerprint of the search.
-  [[nodiscard]] const UserSpace& tie_parts() const { return space_; }
+  [[nodiscard]] const Space& tie_parts() const { return space_; }
 
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
@@ -52,7 +54,7 @@ class Enumeration {
   friend Bag;
 
   struct Visitor {
-    const Space& space;
+    const SkeletonSpace& space;
     Result& result;
     const BagContext<Enumeration>& context;
 
@@ -84,7 +86,7 @@ class Enumeration {
         detail::adapt_visitor<Bag>(space_, context, Visitor{space_, context.get_result(), context}));
   }
 
-  Space space_;
+  SkeletonSpace space_;
 };
 
 }  // namespace lifeline

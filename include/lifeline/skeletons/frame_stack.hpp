@@ -5,6 +5,7 @@
 #include <bit>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "lifeline/task_bag.hpp"
@@ -54,6 +55,8 @@ class FrameStack {
     bool is_visited = false;
   };
 
+  using QueueEntry = Frame;
+
   FrameStack() = default;
   explicit FrameStack(State root) { push_frame({.state = std::move(root)}); }
 
@@ -73,6 +76,26 @@ class FrameStack {
     running_state_ = nullptr;
     return search.call_with_visitor(context, summary_,
                                     [&](auto visitor) { return this->run_visitor(visitor, context); });
+  }
+
+  /// Like process(), but offers each visited state to `queue`, which is a BestFirstBag.
+  template <typename Search>
+  std::uint64_t process(const Search& search, BagContext<Search>& context, auto& queue) {
+    running_state_ = nullptr;
+    auto visitor = search.make_visitor(context, summary_);
+    std::uint64_t task_count = 0;
+    do {
+      if (get_top().is_visited) {
+        expand_top(visitor);
+      } else {
+        ++task_count;
+        visit_top(visitor, queue);
+      }
+    } while ((size_ > 0 || queue.continue_from_queue()) && !context.should_yield(task_count));
+    if (size_ == 1 && get_top().is_visited) {
+      expand_top(visitor);
+    }
+    return task_count;
   }
 
   std::uint64_t run_visitor(auto& visitor, const auto& context) {
@@ -128,8 +151,7 @@ class FrameStack {
   /// Gives away every second frame. Both stacks then continue next to the current position of the search,
   /// and turn to later subtrees only when the earlier ones are done.
   FrameStack split() {
-    FrameStack share;
-    share.summary_ = summary_;
+    FrameStack share = make_empty_share();
     std::size_t kept_count = 0;
     for (std::size_t index = 0; index < size_; ++index) {
       if (index % 2 == 0 && index + 1 < size_) {
@@ -148,8 +170,7 @@ class FrameStack {
   }
 
   FrameStack split_top(std::size_t count) {
-    FrameStack top;
-    top.summary_ = summary_;
+    FrameStack top = make_empty_share();
     size_ -= count;
     for (std::size_t index = 0; index < count; ++index) {
       top.push_frame(std::move(frames_[size_ + index]));
@@ -187,6 +208,15 @@ class FrameStack {
   [[nodiscard]] Frame& get_top() { return frames_[size_ - 1]; }
   [[nodiscard]] const Frame& get_top() const { return frames_[size_ - 1]; }
   void pop_frame() { --size_; }
+  void push_entry(Frame frame) { push_frame(std::move(frame)); }
+
+  void discard_tasks() { *this = {}; }
+
+  [[nodiscard]] FrameStack make_empty_share() const {
+    FrameStack share;
+    share.summary_ = summary_;
+    return share;
+  }
 
   void push_frame(Frame frame) {
     if (size_ == frames_.size()) {
@@ -216,6 +246,23 @@ class FrameStack {
       add_slot();
     }
     return frames_.data() + size_ - 1;
+  }
+
+  void visit_top(auto& visitor, auto& queue) {
+    Frame& top = get_top();
+    running_state_ = &top.state;
+    top.is_visited = true;
+    if (top.key.length == 0) [[unlikely]] {
+      visitor.begin_search(std::as_const(top.state));
+    }
+    visitor.visit(std::as_const(top.state));
+    if (const std::optional<BoundRank> bound = queue.find_queued_bound(top.state, visitor)) {
+      queue.push_state(*bound, std::move(top));
+      pop_frame();
+      if constexpr (!std::is_trivially_copyable_v<State>) {
+        drop_free_slots();
+      }
+    }
   }
 
   /// A free slot becomes the `child` of user code, so it must not hold a moved-from state.

@@ -42,6 +42,8 @@ class MoveStack {
  public:
   using LifelineAdapter = void;
 
+  using QueueEntry = Branch;
+
   MoveStack() = default;
 
   static MoveStack make_root() { return MoveStack({Frames(Position{}), {}}); }
@@ -83,11 +85,41 @@ class MoveStack {
         break;
       }
     } while (frames_.size() > 0 && !context.should_yield(task_count));
-    // With its next state on top, the bag can be split, and report() is the path of its next task.
-    while (frames_.size() > 0 && frames_.get_top().is_visited) {
-      frames_.expand_top(child_maker);
-    }
+    expand_to_next_state(child_maker);
     return task_count;
+  }
+
+  /// Like process(), but offers each visited state to `queue`, which is a BestFirstBag.
+  template <typename Search>
+  std::uint64_t process(const Search& search, BagContext<Search>& context, auto& queue) {
+    if (frames_.size() == 0) {
+      start_branch(search.space_);
+    }
+    MoveRecursion recursion(search.space_, search.make_visitor(context, frames_.get_summary()),
+                            context.get_yield_condition(), saved_levels_);
+    auto& visitor = recursion.get_visitor();
+    ChildMaker<std::remove_reference_t<decltype(visitor)>> child_maker{&visitor, applied_path_.get()};
+    std::uint64_t task_count = 0;
+    do {
+      if (frames_.get_top().is_visited) {
+        frames_.expand_top(child_maker);
+      } else if (enter_top(search.space_, context, visitor)) {
+        task_count += visit_top(recursion, queue);
+      }
+    } while (frames_.size() > 0 && !context.should_yield(task_count));
+    expand_to_next_state(child_maker);
+    return task_count;
+  }
+
+  void push_entry(Branch branch) {
+    branch.frames.get_summary().combine(frames_.get_summary());
+    waiting_branches_.push_back(std::move(branch));
+  }
+
+  [[nodiscard]] MoveStack make_empty_share() const {
+    MoveStack share;
+    share.frames_ = frames_.make_empty_share();
+    return share;
   }
 
   /// As in FrameStack.
@@ -244,6 +276,25 @@ class MoveStack {
     frames_.pop_frame();
     const std::uint64_t task_count = recursion.search_subtree(applied_path_->get_state(), task_limit);
     push_saved_levels(depth, key);
+    return task_count;
+  }
+
+  /// With its next state on top, the bag can be split, and report() is the path of its next task.
+  void expand_to_next_state(auto& child_maker) {
+    while (frames_.size() > 0 && frames_.get_top().is_visited) {
+      frames_.expand_top(child_maker);
+    }
+  }
+
+  /// Visits one state. If it has a move, that leaves two frames, which `queue` may take.
+  std::uint64_t visit_top(auto& recursion, auto& queue) {
+    const std::size_t frame_count = frames_.size();
+    const std::uint64_t task_count = search_top(recursion, 1);
+    if (frames_.size() > frame_count) {
+      if (const auto bound = queue.find_queued_bound(applied_path_->get_state(), recursion.get_visitor())) {
+        queue.push_state(*bound, make_branch(frames_.split_top(2), applied_path_->get_steps()));
+      }
+    }
     return task_count;
   }
 

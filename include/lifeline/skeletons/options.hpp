@@ -10,6 +10,8 @@
 
 namespace lifeline {
 
+enum class SearchOrder : std::uint8_t { depth_first, best_first };
+
 template <typename Value>
 struct BranchAndBoundOptions {
   /// Also list the solutions within this distance of the optimum.
@@ -33,6 +35,11 @@ struct BranchAndBoundOptions {
   std::optional<Value> tolerance{};
   /// The JSON text of a witness to start from, or of a result or status that contains one.
   std::optional<std::string> initial_solution{};
+  /// Best-first tightens the proven bound soonest. Depth-first is the default, because it finds solutions and
+  /// ends sooner (journal/best-first.md).
+  SearchOrder order = SearchOrder::depth_first;
+  /// A node whose best-first queue has this size searches depth-first.
+  std::uint32_t queue_memory_mib = 128;
 
   void declare_arguments(Arguments& arguments) {
     declare_arguments(arguments, [](std::string_view text) { return parse_number<Value>(text); });
@@ -73,6 +80,14 @@ struct BranchAndBoundOptions {
     }
     arguments.add_file("--initial-solution", "Start from the witness in this JSON file",
                        [this](std::string_view contents) { initial_solution = contents; });
+    arguments.add_parser("--order",
+                         "depth-first (default), or best-first, which tightens the proven bound sooner",
+                         make_parser(order, parse_order));
+    arguments.add_parser("--queue-memory-mib", "The size of a node's best-first queue (default 128)",
+                         [=, this](std::string_view text) {
+                           queue_memory_mib = parse_count(text);
+                           check_condition(order == SearchOrder::best_first, "it needs --order best-first");
+                         });
     arguments.mark_library_options(first_index);
   }
 
@@ -106,10 +121,15 @@ struct BranchAndBoundOptions {
   void encode(Encoder& encoder) const {
     const bool is_extended =
         std::apply([](const auto&... fields) { return (fields.has_value() || ...); }, tie_extension(*this));
-    const auto flags = static_cast<std::uint8_t>((is_deterministic ? 1U : 0U) | (is_extended ? 2U : 0U));
+    const bool is_best_first = order == SearchOrder::best_first;
+    const auto flags = static_cast<std::uint8_t>((is_deterministic ? 1U : 0U) | (is_extended ? 2U : 0U) |
+                                                 (is_best_first ? 4U : 0U));
     encoder.write(std::tie(window, max_solution_count, flags, target));
     if (is_extended) {
       encoder.write(tie_extension(*this));
+    }
+    if (is_best_first) {
+      encoder.write(queue_memory_mib);
     }
   }
 
@@ -122,12 +142,22 @@ struct BranchAndBoundOptions {
     if (auto extension = tie_extension(*this); (flags & 2U) != 0) {
       decoder.read_into(extension);
     }
+    if ((flags & 4U) != 0) {
+      order = SearchOrder::best_first;
+      decoder.read_into(queue_memory_mib);
+    }
   }
 
  private:
   static auto tie_extension(auto& self) {
     return std::tie(self.best_count, self.gap, self.absolute_gap, self.objective_limit, self.tolerance,
                     self.initial_solution);
+  }
+
+  static SearchOrder parse_order(std::string_view text) {
+    check_condition(text == "depth-first" || text == "best-first",
+                    "expected depth-first or best-first, got '" + std::string(text) + "'");
+    return text == "best-first" ? SearchOrder::best_first : SearchOrder::depth_first;
   }
 
   static void check_condition(bool condition, const std::string& message) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lifeline/detail/json.hpp"
+#include "lifeline/results.hpp"
 #include "lifeline/serialization.hpp"
 #include "lifeline/skeletons/objective.hpp"
 
@@ -53,6 +54,8 @@ struct BestSolutions {
   detail::BoundRank root_bound = detail::BoundRank::unbounded;
   /// Of the subtrees that a gap, a target or an objective limit has pruned.
   detail::BoundRank pruned_bound = detail::BoundRank::infeasible;
+  /// Only in a progress report: the best value whose witness was too large for it.
+  Extremum<Value, typename detail::Objective<Value, SearchGoal>::IsBetter> omitted_value{};
 
   /// Returns whether `solution` is new and among the best.
   bool add_solution(const Solution<Value, Witness>& solution) {
@@ -67,11 +70,28 @@ struct BestSolutions {
     return true;
   }
 
+  [[nodiscard]] std::optional<Value> find_best_value() const {
+    auto best_value = omitted_value;
+    if (!solutions.empty()) {
+      best_value.add(solutions.begin()->value);
+    }
+    return best_value.value;
+  }
+
+  /// Halves the list. Of a single solution, only the value remains.
+  void abridge_solutions() {
+    if (solutions.size() == 1) {
+      omitted_value.add(solutions.begin()->value);
+    }
+    solutions.erase(std::next(solutions.begin(), std::ssize(solutions) / 2), solutions.end());
+  }
+
   /// Returns a bound on the optimum.
   [[nodiscard]] detail::BoundRank get_proven_bound(detail::ProgressBounds bounds) const {
-    const detail::BoundRank best_rank =
-        solutions.empty() ? detail::BoundRank::infeasible
-                          : detail::Objective<Value, SearchGoal>::get_rank(solutions.begin()->value);
+    const std::optional<Value> best_value = find_best_value();
+    const detail::BoundRank best_rank = best_value
+                                            ? detail::Objective<Value, SearchGoal>::get_rank(*best_value)
+                                            : detail::BoundRank::infeasible;
     return std::min(best_rank,
                     std::max({std::min(bounds.pending_bound, pruned_bound), root_bound, bounds.known_bound}));
   }
@@ -79,6 +99,7 @@ struct BestSolutions {
   void combine(BestSolutions other) {
     root_bound = std::max(root_bound, other.root_bound);
     pruned_bound = std::min(pruned_bound, other.pruned_bound);
+    omitted_value.combine(other.omitted_value);
     capacity = std::max(capacity, other.capacity);
     solutions.merge(other.solutions);
     while (solutions.size() > capacity) {
@@ -86,9 +107,14 @@ struct BestSolutions {
     }
   }
 
-  /// Snapshots contain this encoding. The bounds follow if `capacity` is stored with `bounds_flag`.
+  /// Snapshots contain this encoding. The bounds follow if `capacity` is stored with `bounds_flag`, and
+  /// `omitted_value` with `omission_flag`.
   void encode(Encoder& encoder) const {
-    encoder.write(std::forward_as_tuple(solutions, capacity | bounds_flag, root_bound, pruned_bound));
+    const std::uint64_t flags = bounds_flag | (omitted_value.value ? omission_flag : 0);
+    encoder.write(std::forward_as_tuple(solutions, capacity | flags, root_bound, pruned_bound));
+    if (omitted_value.value) {
+      encoder.write(omitted_value);
+    }
   }
 
   void decode(Decoder& decoder) {
@@ -100,9 +126,14 @@ struct BestSolutions {
       decoder.read_into(root_bound);
       decoder.read_into(pruned_bound);
     }
+    if ((capacity & omission_flag) != 0) {
+      capacity -= omission_flag;
+      decoder.read_into(omitted_value);
+    }
   }
 
   static constexpr std::uint64_t bounds_flag = std::uint64_t{1} << 63U;
+  static constexpr std::uint64_t omission_flag = bounds_flag / 2;
 };
 
 // The JSON results. Their optional fields are null if there is no solution.

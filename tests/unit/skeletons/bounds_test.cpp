@@ -85,9 +85,9 @@ struct ChunkDriver {
   }
 
   std::unique_ptr<detail::WorkerBag> make_bag() {
-    return std::make_unique<detail::SearchBag<Search>>(
-        search, std::make_shared<detail::NoRound>(),
-        std::make_shared<detail::ResultIdentity<typename Search::Result>>(), service.get());
+    return search.make_worker_bag(search, std::make_shared<detail::NoRound>(),
+                                  std::make_shared<detail::ResultIdentity<typename Search::Result>>(),
+                                  service.get());
   }
 };
 
@@ -170,6 +170,40 @@ TYPED_TEST(BoundsTest, FullListPrunesAndStaysExactUnderRollbacks) {
       EXPECT_TRUE(has_rollbacks || driver->task_count < TypeParam::state_count * 3 / 4) << driver->task_count;
     }
   }
+}
+
+TYPED_TEST(BoundsTest, BestFirstKeepsTheBoundValidAndTheListExact) {
+  for (unsigned seed = 0; seed < 24; ++seed) {
+    const TypeParam space = this->make_space(seed);
+    const auto solutions = space.list_solutions(5);
+    auto driver = make_driver(space, {.best_count = 5, .order = SearchOrder::best_first}, seed);
+    auto gap_driver = make_driver(space, {.absolute_gap = 50, .order = SearchOrder::best_first}, seed);
+    for (auto* const current : {&driver, &gap_driver}) {
+      for (BoundRank bound = BoundRank::unbounded; !current->chunks.empty();) {
+        current->run_step(current->random() % 8 == 0);
+        ASSERT_GE(current->get_proven_bound(), bound) << seed;
+        bound = current->get_proven_bound();
+        ASSERT_LE(bound, TestFixture::Values::get_rank(solutions.front().value)) << seed;
+      }
+    }
+    EXPECT_EQ(driver.template finish_search<1>().solutions, solutions);
+  }
+}
+
+TYPED_TEST(BoundsTest, BestFirstTightensTheBoundWithFewerTasks) {
+  const TypeParam space = this->make_space(0);
+  const BoundRank root_bound = TestFixture::Values::get_rank(space.convert_cost(0));
+  const auto count_tasks = [&](SearchOrder order) {
+    auto driver = make_driver(space, {.best_count = 100'000, .order = order});
+    const std::unique_ptr<detail::WorkerBag> bag = driver.make_bag();
+    bag->load_chunk({});
+    const BoundRank optimum = TestFixture::Values::get_rank(space.list_solutions(1).front().value);
+    for (BoundRank bound = root_bound; bound < optimum; bound = bag->compute_bound()) {
+      driver.run_tasks(*bag, 1);
+    }
+    return driver.task_count;
+  };
+  EXPECT_LT(2 * count_tasks(SearchOrder::best_first), count_tasks(SearchOrder::depth_first));
 }
 
 TYPED_TEST(BoundsTest, ObjectiveLimitIsInclusive) {
