@@ -6,22 +6,35 @@ namespace solvers::ising {
 namespace {
 
 using Solution = lifeline::Solution<Energy, Spins>;
+using Energies = lifeline::detail::ObjectiveOf<ComponentSpace>;
 
 Spins flip_spins(Spins spins) {
   std::ranges::transform(spins, spins.begin(), std::negate());
   return spins;
 }
 
-/// A target, a gap and an objective limit apply to the sum over all components, so a round ignores them. The
-/// incumbent of an earlier round can take one entry of a list.
-Options make_round_options(const Options& options) {
+/// A target and an objective limit apply to the sum over all components, so a round ignores them. Each round
+/// gets an equal part of a gap, unless that could hide a state within the objective limit. The parts of a
+/// relative gap add up, because no energy of an incumbent is positive. The incumbent of an earlier round can
+/// take one entry of a list.
+Options make_round_options(const Options& options, std::ptrdiff_t round_count) {
+  const auto divide_gap = [&]<typename Gap>(std::optional<Gap> gap) {
+    return gap && !options.objective_limit ? std::optional(*gap / static_cast<Gap>(std::max<std::ptrdiff_t>(round_count, 1))) : std::nullopt;
+  };
   const auto add_entry = [](std::uint32_t count) { return std::max(count, count + 1); };
   return {.window = options.window,
           .max_solution_count = add_entry(options.max_solution_count),
           .is_deterministic = options.is_deterministic,
           .best_count = options.best_count ? std::optional(add_entry(*options.best_count)) : std::nullopt,
+          .gap = divide_gap(options.gap),
+          .absolute_gap = divide_gap(options.absolute_gap),
           .order = options.order,
           .queue_memory_mib = options.queue_memory_mib};
+}
+
+/// Returns how far the ground state of a completed round can be below its best solution.
+Energy compute_slack(const ComponentSearch::Result& result) {
+  return result.solutions.begin()->value - Energies::get_value(result.get_proven_bound({lifeline::detail::BoundRank::infeasible}));
 }
 
 }  // namespace
@@ -122,9 +135,29 @@ Spins ComponentSpace::get_witness(const State& state) const {
 }
 
 ComponentSearch::ComponentSearch(const Instance& instance, const Options& options, Convention convention)
-    : BranchAndBound(ComponentSpace(instance, options), make_round_options(options)),
+    : ComponentSearch(instance, [&] {
+        ComponentSpace space(instance, options);
+        Options round_options = make_round_options(options, space.count_searched_components());
+        return BranchAndBound(std::move(space), std::move(round_options));
+      }(), options, convention) {}
+
+ComponentSearch::ComponentSearch(const Instance& instance, BranchAndBound round_search, const Options& options, Convention convention)
+    : BranchAndBound(std::move(round_search)),
       options_(options),
       reporter_(Space(instance, std::vector<SpinIndex>()), options, convention) {}
+
+void ComponentSearch::Round::encode(lifeline::Encoder& encoder) const {
+  encoder.write(std::tie(component_index, solutions));
+  if (slack != 0) {
+    encoder.write(slack);
+  }
+}
+
+void ComponentSearch::Round::decode(lifeline::Decoder& decoder) {
+  decoder.read_into(component_index);
+  decoder.read_into(solutions);
+  slack = decoder.get_remainder().empty() ? 0 : decoder.read<Energy>();
+}
 
 std::optional<std::uint32_t> ComponentSearch::find_searched_component(std::size_t index) const {
   for (; index < get_space().get_components().size(); ++index) {
@@ -147,7 +180,7 @@ std::optional<ComponentSearch::Round> ComponentSearch::make_next_round(const Rou
   if (!component_index || (options_.target && solutions.begin()->value <= *options_.target)) {
     return std::nullopt;
   }
-  return Round{*component_index, {solutions.begin(), solutions.end()}};
+  return Round{*component_index, {solutions.begin(), solutions.end()}, round.slack + compute_slack(result)};
 }
 
 ComponentSearch::Bag ComponentSearch::make_root_bag(const Round& round) const {
@@ -195,17 +228,20 @@ ComponentSearch::Result ComponentSearch::select_reported_solutions(const Round& 
 }
 
 EnergyReport ComponentSearch::report(const Round& round, const Result& result) const {
-  return reporter_.report(select_reported_solutions(round, result));
+  Result selection = select_reported_solutions(round, result);
+  if (!selection.solutions.empty()) {
+    selection.pruned_bound = Energies::get_rank(selection.solutions.begin()->value - round.slack - compute_slack(result));
+  }
+  return reporter_.report(selection);
 }
 
 lifeline::detail::SearchProgress ComponentSearch::report_progress(
     const Round& round, const Result& result, lifeline::detail::ProgressBounds bounds) const {
-  using Energies = lifeline::detail::ObjectiveOf<ComponentSpace>;
   // ComponentSpace prunes by a target without the skeleton's knowledge, so only the root's bound holds then.
   const auto round_bound = result.get_proven_bound(
       {options_.target ? lifeline::detail::BoundRank::unbounded : bounds.pending_bound});
   if (round_bound != lifeline::detail::BoundRank::unbounded && !result.solutions.empty()) {
-    Energy bound = Energies::get_value(round_bound);
+    Energy bound = Energies::get_value(round_bound) - round.slack;
     const Spins& base_spins = round.solutions.front().witness;
     for (auto index = find_searched_component(round.component_index + 1); index;
          index = find_searched_component(*index + 1)) {

@@ -35,6 +35,7 @@ class ComponentSpace {
   [[nodiscard]] bool needs_search(std::size_t component_index) const {
     return needs_search_[component_index];
   }
+  [[nodiscard]] std::ptrdiff_t count_searched_components() const { return std::ranges::count(needs_search_, true); }
   /// Returns the ground states of the components that need no search, and low states of the others, which are
   /// at least as good as those in `given`.
   [[nodiscard]] lifeline::Solution<Value, Witness> make_base_solution(
@@ -79,6 +80,12 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
     std::uint32_t component_index = 0;
     /// The best whole states that differ only in the components before `component_index`, best first.
     std::vector<lifeline::Solution<Energy, Spins>> solutions;
+    /// The most by which those components can be above their ground states, because of a gap.
+    Energy slack = 0;
+
+    /// Stored rounds have no `slack` unless it is positive.
+    void encode(lifeline::Encoder& encoder) const;
+    void decode(lifeline::Decoder& decoder);
   };
 
   ComponentSearch(const Instance& instance, const Options& options, Convention convention);
@@ -89,7 +96,7 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
     return make_next_round(round, result);
   }
 
-  [[nodiscard]] bool stops_at_target() const { return options_.target.has_value(); }
+  [[nodiscard]] bool stops_at_target() const { return options_.target || options_.has_gap(); }
   [[nodiscard]] Round make_first_round() const;
   [[nodiscard]] std::optional<Round> make_next_round(const Round& round, const Result& result) const;
   [[nodiscard]] Bag make_root_bag(const Round& round) const;
@@ -100,6 +107,8 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
   [[nodiscard]] auto get_derived_data() const { return std::tie(get_space()); }
 
  private:
+  ComponentSearch(const Instance& instance, BranchAndBound round_search, const Options& options, Convention convention);
+
   /// Returns the first component from `index` on that needs a search.
   [[nodiscard]] std::optional<std::uint32_t> find_searched_component(std::size_t index) const;
   /// Returns the best combinations of the round's solutions with the component's states in `result`.

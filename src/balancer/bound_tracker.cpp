@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration min_interval = 10ms;
+constexpr Duration final_report_timeout = 250ms;
 /// Between its limits, the interval is this fraction of the time for which the initiator has been a member.
 constexpr int reports_per_age = 20;
 /// Keeps the results that a node sends below 250 kB/s.
@@ -73,6 +74,16 @@ BoundTracker::BoundTracker(MemberContext& context, Messenger& messenger, Replica
 void BoundTracker::on_view(const TreePosition& position, bool is_initiator) {
   wave_.on_view(position);
   is_initiator_ = is_initiator;
+  const View& view = context_.get_view();
+  if (std::exchange(snapshot_, view.recovery.started_snapshot) != view.recovery.started_snapshot) {
+    snapshot_epoch_ = view.epoch;
+    final_report_deadline_ = never;
+  }
+}
+
+bool BoundTracker::poll_final_report() {
+  final_report_deadline_ = std::min(final_report_deadline_, context_.get_time() + final_report_timeout);
+  return !reporter_ || reported_epoch_ >= snapshot_epoch_ || context_.is_due(final_report_deadline_);
 }
 
 void BoundTracker::poll() {
@@ -82,13 +93,16 @@ void BoundTracker::poll() {
   strand_.run_completions();
   if (is_initiator_ && !wave_.is_running() && strand_.has_finished(strand_.get_last_ticket()) &&
       context_.is_due(last_wave_time_ + get_interval())) {
-    wave_.start_wave({.is_second_wave = false});
+    wave_.start_wave({.is_second_wave = false, .reported_epoch = reported_epoch_});
   }
   wave_.poll();
 }
 
 Duration BoundTracker::get_interval() const {
   const View& view = context_.get_view();
+  if (view.is_stopping() && reported_epoch_ < snapshot_epoch_) {
+    return min_interval;
+  }
   const Duration max_interval =
       view.is_stopping() ? min_interval : 10ms * std::clamp<std::int64_t>(std::ssize(view.members), 25, 100);
   return std::clamp((last_wave_time_ - start_time_) / reports_per_age, min_interval, max_interval) +
@@ -97,6 +111,9 @@ Duration BoundTracker::get_interval() const {
 
 std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& query) {
   const View& view = context_.get_view();
+  if (std::exchange(reported_epoch_, std::max(reported_epoch_, query.reported_epoch)) < query.reported_epoch) {
+    context_.wake_at(context_.get_time());
+  }
   Summary summary;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     if (!primary->is_serving()) {
@@ -154,7 +171,7 @@ void BoundTracker::on_wave_complete(const Query& query, const Summary& summary) 
   if (summary.shard_count != context_.get_view().count_task_shards() || !phase) {
     return;
   }
-  query.is_second_wave ? start_report(*phase, summary) : wave_.start_wave({.is_second_wave = true});
+  query.is_second_wave ? start_report(*phase, summary) : wave_.start_wave({.is_second_wave = true, .reported_epoch = reported_epoch_});
 }
 
 void BoundTracker::start_report(const Phase& phase, const Summary& summary) {
@@ -172,6 +189,7 @@ void BoundTracker::start_report(const Phase& phase, const Summary& summary) {
     try_user_code([&] { report->progress = reporter->report_progress(phase, result.get_view(), bounds); });
   };
   strand_.post_operation(compute_progress, 0, [this, report] {
+    reported_epoch_ = report->epoch;
     if (!report_ || report->progress != SearchProgress{}) {  // A set-up phase knows nothing.
       report_ = std::move(*report);
       context_.trace_branch("progress_reported");

@@ -18,6 +18,7 @@ class BoundTracker {
  public:
   struct Query {
     bool is_second_wave;
+    Epoch reported_epoch;  ///< That of the initiator's latest report.
   };
 
   struct Summary {
@@ -41,6 +42,10 @@ class BoundTracker {
   /// The latest report that this node has made as the initiator.
   [[nodiscard]] const std::optional<ProgressReport>& get_report() const { return report_; }
 
+  /// Whether the initiator has reported all that the latest snapshot holds, or is late with that. A run that
+  /// suspends waits for this, so that its stored incumbent is that of its snapshot.
+  bool poll_final_report();
+
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
   PendingValue<Summary> combine_summaries(std::vector<Summary> summaries);
@@ -61,6 +66,10 @@ class BoundTracker {
   Time start_time_;
   Time last_wave_time_{};
   std::size_t result_size_ = 0;  ///< In the latest second wave.
+  SnapshotId snapshot_ = 0;  ///< The latest that has started.
+  Epoch snapshot_epoch_ = 0;
+  Epoch reported_epoch_ = 0;
+  Time final_report_deadline_ = never;
   std::uint64_t report_count_ = 0;
   std::optional<ProgressReport> report_;
 };

@@ -6,6 +6,7 @@ lifeline_add_program(lifeline
     job_options.cpp
     leave.cpp
     main.cpp
+    propose.cpp
     report.cpp
     report_page.cpp
     restart.cpp

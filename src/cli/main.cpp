@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
               define_restart_command);
   add_command("cancel", "End the job without a result", define_cancel_command);
   add_command("client", "Operate on global references: JSON lines in, JSON lines out", define_client_command);
+  add_command("propose", "Give a solution to a running branch-and-bound", define_propose_command);
   add_command("report", "Write an HTML timeline of the job", define_report_command);
   add_command("share", "Let a group read the job and its status, but not change it", define_share_command);
   // CLI11 would interpret some arguments of the submitted program, such as "[1,2]" and "++".

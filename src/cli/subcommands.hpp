@@ -17,6 +17,7 @@ CommandAction define_snapshot_command(CLI::App& command);
 CommandAction define_restart_command(CLI::App& command);
 CommandAction define_cancel_command(CLI::App& command);
 CommandAction define_client_command(CLI::App& command);
+CommandAction define_propose_command(CLI::App& command);
 CommandAction define_report_command(CLI::App& command);
 CommandAction define_share_command(CLI::App& command);
 

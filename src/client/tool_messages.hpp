@@ -30,6 +30,7 @@ enum class ToolMessageType : std::uint8_t {
   crash_report,
   result_request,
   construction_notice,
+  proposal_request,
 };
 
 struct ToolHeader {
@@ -117,6 +118,21 @@ struct SnapshotRequest {
 
   RunId run_id = RunId::none;
   SnapshotId snapshot = 0;
+};
+
+struct ProposalReply {
+  Proposal proposal{};
+  std::string error{};  ///< Empty if the witness is a solution.
+  bool is_input_error = true;
+};
+
+/// Asks for the value of a witness. It changes nothing.
+struct ProposalRequest {
+  static constexpr ToolMessageType type = ToolMessageType::proposal_request;
+  using Reply = ProposalReply;
+
+  std::string json_text;
+  std::uint32_t timeout_s = 0;
 };
 
 /// Tells a voter that the sender is about to exhaust its memory. It has no reply.

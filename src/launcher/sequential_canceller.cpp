@@ -2,6 +2,7 @@
 
 #include "launcher/command_line.hpp"
 #include "os/console.hpp"
+#include "os/crash_handler.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "storage/progress_file.hpp"
@@ -52,7 +53,7 @@ void SequentialCanceller::cancel_search() {
                   .statistics = {.task_count = sample.task_count}}};
   ResultDocument document = make_result_document(view, job_, get_unix_time_ns());
   document.text = add_progress_members(std::move(document.text), sample.progress);
-  std::_Exit(run_reporting_errors([&] {
+  exit_process(run_reporting_errors([&] {
     print_output(prints_json_ ? "" : format_progress_fields(sample.progress));
     return to_number(report_result(document, prints_json_));
   }));

@@ -217,7 +217,7 @@ void MemberStack::poll_layers(Report report) {
   if (objects_.get_home().needs_snapshot()) {
     snapshots_.request_early_snapshot();
   }
-  snapshots_.poll(recovery);
+  snapshots_.poll(recovery, [this] { return bound_tracker_.poll_final_report(); });
   report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
   poll_speed(report);
   report_leave(report);

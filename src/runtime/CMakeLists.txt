@@ -13,6 +13,7 @@ lifeline_add_layer(runtime
     node_log.cpp
     node_process.cpp
     progress_sampler.cpp
+    proposal_evaluator.cpp
     result_exchange.cpp
     result_watcher.cpp
     run_session.cpp

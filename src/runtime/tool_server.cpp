@@ -5,6 +5,8 @@
 
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "os/thread_pool.hpp"
+#include "runtime/proposal_evaluator.hpp"
 #include "storage/result_document.hpp"
 #include "storage/run_end.hpp"
 
@@ -25,7 +27,8 @@ ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, C
       context_(&context),
       crash_tally_(&crash_tally),
       nonce_(nonce),
-      random_generator_(generate_random_number()) {}
+      random_generator_(generate_random_number()),
+ proposal_strand_(get_thread_pool()) {}
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
@@ -77,9 +80,24 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::timeline_request:
       return send_reply(source, header.request_id, context_->get_timeline_recorder().get_timeline());
+    case ToolMessageType::proposal_request:
+      return start_evaluation(source, header.request_id, decode<ProposalRequest>(body));
     default:
       throw DecodeError("unknown request type");
   }
+}
+
+/// A tool repeats its request until it has a reply, so a busy node can drop one.
+void ToolServer::start_evaluation(const Address& source, std::uint64_t request_id, ProposalRequest request) {
+  if (!proposal_strand_.is_idle()) {
+    return;
+  }
+  const auto reply = std::make_shared<ProposalReply>();
+  proposal_strand_.post_operation(
+      [reply, reporter = context_->get_program().find_progress_reporter(), request = std::move(request)] {
+        *reply = evaluate_proposal(reporter.get(), request);
+      },
+      0, [this, source, request_id, reply] { send_reply(source, request_id, std::move(*reply)); });
 }
 
 void ToolServer::on_view_change() {
@@ -121,6 +139,7 @@ void ToolServer::update_evicted_nodes(const ViewPointer& view) {
 }
 
 Time ToolServer::poll(Time now) {
+  proposal_strand_.run_completions();
   if (evicted_nodes_.empty()) {
     return never;
   }

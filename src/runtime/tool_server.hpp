@@ -37,6 +37,7 @@ class ToolServer {
 
  private:
   void update_evicted_nodes(const ViewPointer& view);
+  void start_evaluation(const Address& source, std::uint64_t request_id, ProposalRequest request);
   RunSummary make_summary();
   [[nodiscard]] MemberReport make_member_report(const StatusRequest& request) const;
   [[nodiscard]] RunDescription make_description() const;
@@ -57,6 +58,7 @@ class ToolServer {
   Time keep_alive_time_{};
   ViewPointer previous_view_;
   SharedBytes result_document_;
+  Strand proposal_strand_;
 };
 
 }  // namespace lifeline::detail

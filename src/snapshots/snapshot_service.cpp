@@ -89,7 +89,7 @@ void SnapshotService::request_early_snapshot() {
   }
 }
 
-void SnapshotService::poll(RecoveryState& report) {
+void SnapshotService::poll(RecoveryState& report, const std::function<bool()>& may_end_run) {
   process_completions();
   if (const std::optional<std::string> error = saver_.poll()) {
     settle_snapshot(context_.get_view().recovery.started_snapshot, error);
@@ -100,7 +100,7 @@ void SnapshotService::poll(RecoveryState& report) {
     if (context_.get_view().recovery.has_running_snapshot()) {
       poll_running_snapshot();
     } else {
-      poll_schedule();
+      poll_schedule(may_end_run);
     }
   }
   wave_.poll();
@@ -167,7 +167,7 @@ void SnapshotService::poll_running_snapshot() {
   }
 }
 
-void SnapshotService::poll_schedule() {
+void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
   if (recovery.suspension && recovery.suspension->is_cancellation &&
@@ -187,7 +187,7 @@ void SnapshotService::poll_schedule() {
     // A run that cannot be saved goes on, unless its nodes must exit anyway. R92: they wait for frozen
     // holders as long as their notice permits.
     if (recovery.suspension &&
-        (is_saved(view) || (recovery.suspension->may_continue && view.list_frozen_holders().empty()))) {
+        (is_saved(view) ? may_end_run() : recovery.suspension->may_continue && view.list_frozen_holders().empty())) {
       end_suspended_run(*recovery.suspension);
     }
     return;

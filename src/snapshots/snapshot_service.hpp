@@ -28,7 +28,8 @@ class SnapshotService {
   void on_view(const TreePosition& position);
 
   /// Merges what this node needs from the coordinator into `report`.
-  void poll(RecoveryState& report);
+  /// A suspended run ends only once `may_end_run` returns true.
+  void poll(RecoveryState& report, const std::function<bool()>& may_end_run);
 
   /// Asks for a snapshot that starts after this call and after the running one has settled, and returns its
   /// id.
@@ -53,7 +54,7 @@ class SnapshotService {
   void watch_store();
   [[nodiscard]] bool must_replace_running_snapshot() const;
   void poll_running_snapshot();
-  void poll_schedule();
+  void poll_schedule(const std::function<bool()>& may_end_run);
   void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);
   void end_suspended_run(const Suspension& suspension);
 

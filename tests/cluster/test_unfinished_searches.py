@@ -97,6 +97,27 @@ def test_sequential_search_reports_after_a_signal(cluster, signal_name):
     document = json.loads(process.read_stdout())
     assert document["state"] == "cancelled" and document["statistics"]["task_count"] > 0
     assert_valid_progress(document, 0)
+    assert "crashed" not in process.read_stderr()
+
+
+def test_witness_that_is_too_large_for_reports_leaves_its_value_and_the_bound(cluster):
+    cluster.program = "frontier-search"
+    cluster.start_nodes(2, 40, "--task-us", 20_000, "--witness-size", 5 << 20, "--prune", worker_count=1)
+    status = cluster.wait_for_status(lambda status: "gap" in status, "a gap")
+    assert status["proven_bound"] == 40 < status["incumbent"]["value"] and status["incumbent"]["witness"] is None
+    cluster.kill_processes()
+
+
+def test_suspended_job_shows_the_incumbent_of_its_snapshot(cluster):
+    # Each leaf of one worker's search is better than the last, so the task count determines the incumbent.
+    depth = 40
+    for _ in range(4):
+        options = ["--job-dir", cluster.job_directory, "--nodes", 1, "--workers", 1, "--time-limit-s", 1.3]
+        process = cluster.run_process("frontier-search", "run", *options, "--json", depth, "--task-us", 1000)
+        process.assert_exit_code(75)
+        status = json.loads(process.read_stdout())
+        next_index = status["incumbent"]["witness"]["index"] + 1
+        assert status["task_count"] < sum((next_index >> level) + 1 for level in range(depth + 1))
 
 
 @pytest.mark.parametrize("function_name", ["make_search", "find_initial_solution", "task"])

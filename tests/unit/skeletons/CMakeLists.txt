@@ -13,3 +13,4 @@ lifeline_add_program(leaf_search NO_INSTALL SOURCES leaf_search.cpp DEPENDS life
 lifeline_add_program(lifeline-move-search NO_INSTALL SOURCES move_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-dominance-search NO_INSTALL SOURCES dominance_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-slow-bound-search NO_INSTALL SOURCES slow_bound_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(frontier-search NO_INSTALL SOURCES frontier_search.cpp DEPENDS lifeline::lifeline)

@@ -100,7 +100,7 @@ EnergyReport solve_components(const ComponentSearch& search, unsigned seed) {
     if (!next_round) {
       return search.report(round, outcome.result);
     }
-    round = *next_round;
+    round = lifeline::detail::decode<ComponentSearch::Round>(lifeline::detail::encode(*next_round));
   }
 }
 
@@ -195,6 +195,14 @@ TEST(Ising, OptimumOverComponentsIsTheSumOfTheirOptima) {
   EXPECT_EQ(join_instances(parts).compute_energy(report.witness), expected);
   EXPECT_EQ(std::get<TargetReport>(solve_with({.target = expected}, 0)).value, ReportedEnergy(expected));
   EXPECT_FALSE(std::get<TargetReport>(solve_with({.target = expected - 1}, 0)).is_found);
+  for (const Options& options : {Options{.gap = 0.2}, Options{.absolute_gap = -expected / 5}}) {
+    const auto gap_report = std::get<GapReport>(solve_with(options, 0));
+    EXPECT_GT(gap_report.gap, 0.1);
+    EXPECT_LE(gap_report.gap, 0.2);
+    EXPECT_LE(gap_report.proven_bound, ReportedEnergy(expected));
+    EXPECT_FALSE(gap_report.optimum.value);
+  }
+  EXPECT_EQ(std::get<GapReport>(solve_with({.gap = 0}, 0)).optimum.value, ReportedEnergy(expected));
   EXPECT_EQ(std::get<OptimumReport>(solve_with({.is_deterministic = true}, 1)).witness,
             std::get<OptimumReport>(solve_with({.is_deterministic = true}, 2)).witness);
 }

@@ -1,0 +1,90 @@
+"""`lifeline propose` gives a witness to a running branch-and-bound."""
+
+import json
+
+import pytest
+
+PROGRAM = "frontier-search"
+DEPTH = 40
+LAST_INDEX = 2**DEPTH - 1
+ENDLESS_SEARCH = (DEPTH, "--prune", "--task-us", 1000)  # Only the optimum ends it.
+
+
+@pytest.fixture(autouse=True)
+def select_program(cluster):
+    cluster.program = PROGRAM
+
+
+def propose_text(cluster, text, *options):
+    path = cluster.directory / "witness.json"
+    path.write_text(text)
+    return cluster.run_tool("propose", path, *options)
+
+
+def format_witness(index):
+    return json.dumps({"index": index, "padding": ""})
+
+
+def get_incumbent_index(status):
+    return (status.get("incumbent", {}).get("witness") or {}).get("index")
+
+
+@pytest.mark.sanitizer
+def test_proposals_become_the_incumbent_and_end_the_search(cluster):
+    nodes = cluster.start_nodes(3, *ENDLESS_SEARCH)
+    cluster.wait_for_stable_members(nodes)
+    process = propose_text(cluster, format_witness(LAST_INDEX - 2))
+    process.assert_exit_code(0)
+    assert process.read_stdout() == f"proposed a solution with the value {DEPTH + 2}\n"
+    propose_text(cluster, format_witness(LAST_INDEX - 9)).assert_exit_code(0)
+    status = cluster.wait_for_status(lambda status: get_incumbent_index(status) == LAST_INDEX - 2, "the proposal")
+    propose_text(cluster, json.dumps(status)).assert_exit_code(0)
+    propose_text(cluster, format_witness(LAST_INDEX)).assert_exit_code(0)
+    cluster.assert_finished({"optimum": DEPTH, "witness": {"index": LAST_INDEX, "padding": ""}})
+    process = propose_text(cluster, format_witness(0))
+    process.assert_exit_code(1)
+    assert "finished" in process.read_stderr()
+
+
+def test_acknowledged_proposal_survives_the_crash_of_all_nodes(cluster):
+    nodes = cluster.start_nodes(2, *ENDLESS_SEARCH)
+    cluster.wait_for_stable_members(nodes)
+    propose_text(cluster, format_witness(LAST_INDEX - 2)).assert_exit_code(0)
+    cluster.kill_nodes(nodes)
+    (cluster.job_directory / "progress.json").unlink(missing_ok=True)
+    cluster.start_node()
+    cluster.wait_for_status(lambda status: get_incumbent_index(status) == LAST_INDEX - 2, "the proposal")
+    cluster.kill_processes()
+
+
+def test_invalid_proposals_exit_2_and_harm_no_node(cluster):
+    nodes = cluster.start_nodes(2, *ENDLESS_SEARCH, "--objective-limit", DEPTH + 5)
+    cluster.wait_for_stable_members(nodes)
+    for text, expected_text in [
+        ("", "JSON"),
+        ('{"index": 1', "JSON"),
+        ("[1, 2, 3]", "expected"),
+        (format_witness(-1), "not a solution"),
+        (format_witness(-2), "has crashed"),
+        (format_witness(-3), "has not returned within 2 s"),
+        (format_witness(LAST_INDEX - 6), "objective limit"),
+    ]:
+        process = propose_text(cluster, text, "--timeout-s", 2 if "within" in expected_text else 30)
+        process.assert_exit_code(2)
+        assert expected_text in process.read_stderr()
+    cluster.run_tool("propose", cluster.directory / "missing.json").assert_exit_code(2)
+    assert "incumbent" not in cluster.wait_for_members(nodes)
+    cluster.kill_processes()
+
+
+@pytest.mark.parametrize(
+    "program, arguments, expected_text",
+    [("golomb_ruler", [16], "evaluate_witness"), ("n_queens", [20], "no branch-and-bound")],
+)
+def test_other_searches_refuse_proposals(cluster, program, arguments, expected_text):
+    cluster.program = program
+    cluster.wait_for_members(cluster.start_nodes(1, *arguments, worker_count=1))
+    process = propose_text(cluster, "[1]")
+    process.assert_exit_code(2)
+    assert expected_text in process.read_stderr()
+    cluster.kill_processes()
