@@ -170,6 +170,7 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   command.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
   command.add_flag("--large-results", arguments.options.has_large_results,
                    "Stage checkpoints and collect results in parts in every seed");
+  command.add_flag("--finish", arguments.options.has_finish, "Let a task finish the last round");
   command.add_flag("--keys", arguments.options.has_keys, "Spawn tasks by key in every seed");
   command.add_flag("--kills", arguments.options.has_kills,
                    "Run clients in every seed, and kill all nodes after each fault phase");

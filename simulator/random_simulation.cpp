@@ -236,7 +236,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     draw_closure(random, workload);
   }
   workload.has_bounds = seed % 3 == 1 && workload.key_count == 0;
-  const bool has_solutions = seed % solution_seed_period == 0;
+  const bool has_solutions = seed % solution_seed_period == 0 && !options.has_finish;
   workload.solution_period =
       has_solutions ? 1 + (workload.get_all_tasks().get_size() / max_solution_count) : 0;
   const auto solution_files = has_solutions ? std::make_shared<ModelSolutionFiles>() : nullptr;
@@ -257,6 +257,11 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     workload.key_count = 0;
     workload.shares_inputs = false;  // Only a phase of one task may have such an input.
     workload.phase_task_counts = {workload.phase_task_counts.front(), 1, 1, 1, 1};
+  }
+  if (options.has_finish) {
+    const TaskRange range = workload.get_phase_range(workload.phase_task_counts.size() - 1);
+    workload.finishing_task = random.draw_integer(range.begin, range.end - 1);
+    workload.uses_objects = workload.has_bounds = false;
   }
   JobDirectory directory(options.has_overlaps ? DiskConditions() : draw_disk_conditions(random, workload));
   SimulationReport report;

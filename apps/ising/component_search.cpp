@@ -19,7 +19,9 @@ Spins flip_spins(Spins spins) {
 /// take one entry of a list.
 Options make_round_options(const Options& options, std::ptrdiff_t round_count) {
   const auto divide_gap = [&]<typename Gap>(std::optional<Gap> gap) {
-    return gap && !options.objective_limit ? std::optional(*gap / static_cast<Gap>(std::max<std::ptrdiff_t>(round_count, 1))) : std::nullopt;
+    return gap && !options.objective_limit
+               ? std::optional(*gap / static_cast<Gap>(std::max<std::ptrdiff_t>(round_count, 1)))
+               : std::nullopt;
   };
   const auto add_entry = [](std::uint32_t count) { return std::max(count, count + 1); };
   return {.window = options.window,
@@ -34,7 +36,8 @@ Options make_round_options(const Options& options, std::ptrdiff_t round_count) {
 
 /// Returns how far the ground state of a completed round can be below its best solution.
 Energy compute_slack(const ComponentSearch::Result& result) {
-  return result.solutions.begin()->value - Energies::get_value(result.get_proven_bound({lifeline::detail::BoundRank::infeasible}));
+  return result.solutions.begin()->value -
+         Energies::get_value(result.get_proven_bound({lifeline::detail::BoundRank::infeasible}));
 }
 
 }  // namespace
@@ -135,13 +138,17 @@ Spins ComponentSpace::get_witness(const State& state) const {
 }
 
 ComponentSearch::ComponentSearch(const Instance& instance, const Options& options, Convention convention)
-    : ComponentSearch(instance, [&] {
-        ComponentSpace space(instance, options);
-        Options round_options = make_round_options(options, space.count_searched_components());
-        return BranchAndBound(std::move(space), std::move(round_options));
-      }(), options, convention) {}
+    : ComponentSearch(
+          instance,
+          [&] {
+            ComponentSpace space(instance, options);
+            Options round_options = make_round_options(options, space.count_searched_components());
+            return BranchAndBound(std::move(space), std::move(round_options));
+          }(),
+          options, convention) {}
 
-ComponentSearch::ComponentSearch(const Instance& instance, BranchAndBound round_search, const Options& options, Convention convention)
+ComponentSearch::ComponentSearch(const Instance& instance, BranchAndBound round_search,
+                                 const Options& options, Convention convention)
     : BranchAndBound(std::move(round_search)),
       options_(options),
       reporter_(Space(instance, std::vector<SpinIndex>()), options, convention) {}
@@ -230,7 +237,8 @@ ComponentSearch::Result ComponentSearch::select_reported_solutions(const Round& 
 EnergyReport ComponentSearch::report(const Round& round, const Result& result) const {
   Result selection = select_reported_solutions(round, result);
   if (!selection.solutions.empty()) {
-    selection.pruned_bound = Energies::get_rank(selection.solutions.begin()->value - round.slack - compute_slack(result));
+    selection.pruned_bound =
+        Energies::get_rank(selection.solutions.begin()->value - round.slack - compute_slack(result));
   }
   return reporter_.report(selection);
 }

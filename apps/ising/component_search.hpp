@@ -35,7 +35,9 @@ class ComponentSpace {
   [[nodiscard]] bool needs_search(std::size_t component_index) const {
     return needs_search_[component_index];
   }
-  [[nodiscard]] std::ptrdiff_t count_searched_components() const { return std::ranges::count(needs_search_, true); }
+  [[nodiscard]] std::ptrdiff_t count_searched_components() const {
+    return std::ranges::count(needs_search_, true);
+  }
   /// Returns the ground states of the components that need no search, and low states of the others, which are
   /// at least as good as those in `given`.
   [[nodiscard]] lifeline::Solution<Value, Witness> make_base_solution(
@@ -107,7 +109,8 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
   [[nodiscard]] auto get_derived_data() const { return std::tie(get_space()); }
 
  private:
-  ComponentSearch(const Instance& instance, BranchAndBound round_search, const Options& options, Convention convention);
+  ComponentSearch(const Instance& instance, BranchAndBound round_search, const Options& options,
+                  Convention convention);
 
   /// Returns the first component from `index` on that needs a search.
   [[nodiscard]] std::optional<std::uint32_t> find_searched_component(std::size_t index) const;

@@ -107,6 +107,9 @@ void MembershipChecker::check_outcome(const View& view) const {
     case RunState::running:
       return;
     case RunState::finished: {
+      if (view.is_round_finished) {
+        return;  // The timing decides which other tasks count.
+      }
       const std::string expected = cluster_->get_settings().workload.get_expected_result();
       const ValueHandle result{.inline_bytes = view.outcome.text, .id = view.outcome.result_id};
       check_property(result == ValueStore().add_value(SharedBytes(expected)).get_handle(), "exact result",

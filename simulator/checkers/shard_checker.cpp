@@ -80,12 +80,14 @@ void ShardChecker::on_view(const View& view) {
     check_durability(config);
   }
   remove_deleted_shards(view);
+  check_property(!view.is_round_finished || has_finished_round(committed_states_), "early done",
+                 "view {} finishes a round before a finish has committed", view.epoch);
   if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
     const Workload& workload = cluster_->get_settings().workload;
     const TaskSum completed = check_committed_states("conservation");
     const std::uint64_t task_count =
         workload.phase_task_counts.at(phase_index_) + workload.get_keyed_tasks().get_size();
-    check_property(completed.count == task_count, "early done",
+    check_property(completed.count == task_count || view.is_round_finished, "early done",
                    "view {} ends phase {} with {} of {} tasks completed", view.epoch, phase_index_,
                    completed.count, task_count);
   }

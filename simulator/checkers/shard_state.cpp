@@ -74,6 +74,7 @@ void read_task_shard(const TaskMachine& machine, const Workload& workload, Shard
   state.started_phase_count = machine.get_summary().started_phase_count;
   const PartialResult& result = machine.get_result();
   state.result_phase_index = result.get_phase_index();
+  state.has_finished_round = machine.has_finished_round(state.result_phase_index);
   state.completed_tasks = decode_task_sum(result.encode_value(state.result_phase_index));
   for (const auto& [source, fragment] : result.list_fragments()) {
     if (fragment.index == 0) {
@@ -128,6 +129,10 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
   return state;
 }
 
+bool has_finished_round(const ShardStates& shards) {
+  return std::ranges::any_of(std::views::values(shards), &ShardState::has_finished_round);
+}
+
 TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
                            ShardId starting_shard, std::string_view property) {
   TaskSum completed;
@@ -158,6 +163,9 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
   TaskSum expected = has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
   for (const std::uint64_t key : keys) {
     expected += compute_task_sum(workload.get_key_range(key));
+  }
+  if (total.count < expected.count && has_finished_round(shards)) {
+    return completed;
   }
   check_property(total.count >= expected.count, property, "{} of the {} tasks of phase {} are lost",
                  expected.count - total.count, expected.count, phase_index);

@@ -34,6 +34,7 @@ struct ShardState {
   // These stay zero in an object shard.
   std::uint64_t started_phase_count = 0;
   std::uint64_t result_phase_index = 0;
+  bool has_finished_round = false;  ///< That of `result_phase_index`.
   TaskSum completed_tasks;
   TaskSum pending_tasks;
   std::set<std::uint64_t> keys;  ///< Those that a partition has stored in phase `result_phase_index`.
@@ -52,9 +53,12 @@ std::vector<NodeId> list_holders(const ShardConfig& config);
 ShardState read_shard_state(const Replica& replica, const Workload& workload,
                             const std::function<bool(ShardId)>& is_task_shard);
 
+bool has_finished_round(const ShardStates& shards);
+
 /// Checks invariants 1 to 3 on one state of each shard: no shard holds the effect of a message that
 /// its sender has not recorded, and every task of the phase is completed, pending or in transit exactly once.
-/// Returns the completed tasks. `property` names the check in a failure.
+/// After a finish, tasks may be missing (R243). Returns the completed tasks. `property` names the check in a
+/// failure.
 TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
                            ShardId starting_shard, std::string_view property);
 

@@ -277,6 +277,8 @@ void ModelWorkers::publish_bag(Worker& worker) {
   if (objects_ != nullptr && !workload.is_keyed(completed)) {
     publication.deferred_updates = objects_->run_tasks(completed, workload, *context_->random, get_time());
   }
+  publication.finishes_round =
+      workload.finishing_task >= completed.begin && workload.finishing_task < completed.end;
   publication.solutions = workload.emit_solutions(completed);
   for (; share_count > 0; --share_count) {
     // The mean size is an equal share, and one task remains for each later share and for this worker.

@@ -63,6 +63,9 @@ struct Workload {
   /// Every task whose index is a multiple of this emits a line. 0 means none.
   std::uint64_t solution_period = 0;
 
+  /// This task of the last phase calls `finish`. Excludes objects, solutions and bounds.
+  std::optional<std::uint64_t> finishing_task;
+
   /// Each phase also runs the tasks of this many keys. See model_keys.hpp.
   std::uint64_t key_count = 0;
   std::uint64_t tasks_per_key = 1;

@@ -111,7 +111,8 @@ Duration BoundTracker::get_interval() const {
 
 std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& query) {
   const View& view = context_.get_view();
-  if (std::exchange(reported_epoch_, std::max(reported_epoch_, query.reported_epoch)) < query.reported_epoch) {
+  if (std::exchange(reported_epoch_, std::max(reported_epoch_, query.reported_epoch)) <
+      query.reported_epoch) {
     context_.wake_at(context_.get_time());
   }
   Summary summary;
@@ -171,7 +172,8 @@ void BoundTracker::on_wave_complete(const Query& query, const Summary& summary) 
   if (summary.shard_count != context_.get_view().count_task_shards() || !phase) {
     return;
   }
-  query.is_second_wave ? start_report(*phase, summary) : wave_.start_wave({.is_second_wave = true, .reported_epoch = reported_epoch_});
+  query.is_second_wave ? start_report(*phase, summary)
+                       : wave_.start_wave({.is_second_wave = true, .reported_epoch = reported_epoch_});
 }
 
 void BoundTracker::start_report(const Phase& phase, const Summary& summary) {

@@ -66,7 +66,7 @@ class BoundTracker {
   Time start_time_;
   Time last_wave_time_{};
   std::size_t result_size_ = 0;  ///< In the latest second wave.
-  SnapshotId snapshot_ = 0;  ///< The latest that has started.
+  SnapshotId snapshot_ = 0;      ///< The latest that has started.
   Epoch snapshot_epoch_ = 0;
   Epoch reported_epoch_ = 0;
   Time final_report_deadline_ = never;

@@ -59,7 +59,9 @@ void update_incumbent(const JobOptions& job, const Proposal& proposal) {
 
 CommandAction define_propose_command(CLI::App& command) {
   const auto path = std::make_shared<std::string>();
-  command.add_option("file", *path, "A witness in JSON, or a result or status that has one; - for standard input")
+  command
+      .add_option("file", *path,
+                  "A witness in JSON, or a result or status that has one; - for standard input")
       ->required();
   return [job = add_job_options(command, 30s), path] {
     const Proposal proposal = request_evaluation(*job, *path);

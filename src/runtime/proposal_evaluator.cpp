@@ -15,7 +15,8 @@
 namespace lifeline::detail {
 namespace {
 
-[[noreturn]] void run_child(const ProgressReporter& reporter, const ProposalRequest& request, int descriptor) {
+[[noreturn]] void run_child(const ProgressReporter& reporter, const ProposalRequest& request,
+                            int descriptor) {
   const rlimit no_core_file{};
   ::setrlimit(RLIMIT_CORE, &no_core_file);
   sigset_t signals;

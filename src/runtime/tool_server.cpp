@@ -28,7 +28,7 @@ ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, C
       crash_tally_(&crash_tally),
       nonce_(nonce),
       random_generator_(generate_random_number()),
- proposal_strand_(get_thread_pool()) {}
+      proposal_strand_(get_thread_pool()) {}
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {

@@ -187,7 +187,8 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
     // A run that cannot be saved goes on, unless its nodes must exit anyway. R92: they wait for frozen
     // holders as long as their notice permits.
     if (recovery.suspension &&
-        (is_saved(view) ? may_end_run() : recovery.suspension->may_continue && view.list_frozen_holders().empty())) {
+        (is_saved(view) ? may_end_run()
+                        : recovery.suspension->may_continue && view.list_frozen_holders().empty())) {
       end_suspended_run(*recovery.suspension);
     }
     return;

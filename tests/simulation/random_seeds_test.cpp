@@ -54,6 +54,14 @@ TEST_P(KillsOfAllNodes, TakeBackNoReply) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
 
+TEST(FinishedRounds, PassAllChecks) {
+  const SweepSummary summary = sweep_seeds(1, is_sanitized() ? 10 : 200, 1, [](std::uint64_t seed) {
+    return run_random_simulation(seed, {.has_finish = true});
+  });
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+  EXPECT_TRUE(summary.branch_seed_counts.contains("chunks_dropped"));
+}
+
 /// The parameter is the first of consecutive seeds. They run until one promotes a learner while commits are
 /// held back for it, because a change to the protocol changes which seeds do.
 using LargeResults = testing::TestWithParam<std::uint64_t>;

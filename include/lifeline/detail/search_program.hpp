@@ -310,6 +310,14 @@ class SearchProgram final : public Program,
     return declares_thread_safety<Problem>() && declares_thread_safety<Searches>();
   }
 
+  [[nodiscard]] std::vector<std::string> get_template_command() const override {
+    if constexpr (requires { Problem::get_template_command(); }) {
+      return Problem::get_template_command();
+    } else {
+      return {};
+    }
+  }
+
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 

@@ -5,7 +5,8 @@
 namespace {
 
 /// The value of a leaf is its depth plus its distance from the last leaf, so a depth-first search finds the
-/// optimum last. The bound of a state is its depth, so a best-first search is breadth-first. Nothing is pruned.
+/// optimum last. The bound of a state is its depth, so a best-first search is breadth-first. Nothing is
+/// pruned.
 struct FrontierSearch {
   using Value = std::int64_t;
   static constexpr lifeline::Goal goal = lifeline::Goal::minimize;
