@@ -41,7 +41,7 @@ void ShardDrainer::poll(const Primary* own_shard) {
       continue;
     }
     const TaskMachine& machine = get_task_machine(*primary);
-    if (!machine.get_chunks().empty()) {
+    if (!machine.get_chunks().empty() && !machine.has_finished_round(context_.get_view().phase.index)) {
       send_chunks(*primary, choose_target(own_shard));
     }
     if (!move_ && must_move_result(*primary) &&

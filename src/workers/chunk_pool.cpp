@@ -151,6 +151,9 @@ RecordBlocks ChunkPool::take_key_records() {
 }
 
 std::vector<Chunk> ChunkPool::withdraw_chunks(const ChunkQuota& quota, std::uint64_t max_sequence) {
+  if (has_finished_round_) {
+    return {};
+  }
   // The busy workers have a bag each, so a held chunk counts as one share.
   const std::uint64_t thief_weight = std::max(quota.thief_worker_count, 1U);
   const std::uint64_t waiting_weight = std::max<std::uint64_t>(quota.waiting_worker_count, thief_weight);
@@ -181,7 +184,7 @@ std::vector<Chunk> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, st
   std::size_t size = 0;
   bool is_withdrawn = true;
   for (auto entry = prioritized_chunks_.begin();
-       entry != prioritized_chunks_.end() && entry->first < priority && size < max_withdrawal_size;
+       !has_finished_round_ && entry != prioritized_chunks_.end() && entry->first < priority && size < max_withdrawal_size;
        is_withdrawn = !is_withdrawn) {
     if (is_withdrawn && may_withdraw(entry->second, max_sequence)) {
       size += entry->second.bytes.size() + sizeof(Chunk);

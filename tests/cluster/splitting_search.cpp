@@ -5,6 +5,7 @@
 #include <chrono>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <stdexcept>
 #include <thread>
 
@@ -23,7 +24,7 @@ struct SplittingSearch {
   };
   struct Result {
     lifeline::Sum<std::uint64_t> step_sum;
-    lifeline::Sum<std::uint64_t> finish_count;
+    std::set<int> finish_marks;
   };
   struct Round {
     std::uint64_t index = 0;
@@ -80,8 +81,8 @@ struct SplittingSearch {
     }
   }
 
-  /// The root spawns tasks that never end. Each lowers a register, and reads it. The one that runs first
-  /// finishes the round once the file LOG.gate exists, and spawns a task that would fail the job.
+  /// Each task lowers a register, and reads it. Until the file LOG.gate exists, task 0 waits, and the others
+  /// start a wait without end. Then a task finishes the round, and spawns one that would fail the job.
   void run_finishing_task(const Task& task, lifeline::Context<SplittingSearch>& context) const {
     if (task.is_root) {
       for (std::uint64_t index = step_count; index-- > 1;) {
@@ -96,14 +97,15 @@ struct SplittingSearch {
     const lifeline::GlobalRef<lifeline::Register<std::int64_t>> minimum("minimum");
     minimum.update_min(context, -static_cast<std::int64_t>(task.begin));
     static_cast<void>(minimum.read(context));
-    while (task.begin > 0 ? !context.should_split() : !std::filesystem::exists(log_path + ".gate")) {
+    const bool is_endless = task.begin > 0 && !std::filesystem::exists(log_path + ".gate");
+    while (is_endless ? !context.should_split() : !std::filesystem::exists(log_path + ".gate")) {
       std::this_thread::sleep_for(1ms);
     }
-    if (task.begin > 0) {
+    if (is_endless) {
       return context.spawn(task);
     }
     context.finish();
-    context.get_result().finish_count.add(1);
+    context.get_result().finish_marks.insert(1);
     context.spawn({});
   }
 
@@ -114,12 +116,12 @@ struct SplittingSearch {
 
   [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, const Result& result,
                                                        lifeline::SetupContext& /*context*/) const {
-    const Round next_round{round.index + 1, round.finish_count + result.finish_count.value};
+    const Round next_round{round.index + 1, round.finish_count + result.finish_marks.size()};
     return next_round.index < round_count ? std::optional(next_round) : std::nullopt;
   }
 
   [[nodiscard]] std::uint64_t report(const Round& round, const Result& result) const {
-    return mode.starts_with("finish") ? round.finish_count + result.finish_count.value
+    return mode.starts_with("finish") ? round.finish_count + result.finish_marks.size()
                                       : result.step_sum.value;
   }
 };

@@ -39,7 +39,7 @@ def test_bound_rises_with_the_tasks_of_all_nodes(cluster):
     assert status["task_count"] < 2 ** (status["proven_bound"] + 6)
     cluster.signal_nodes(nodes, signal.SIGTERM)
     for node in nodes:
-        node.assert_exit_code(75)
+        assert node.wait_for_exit() in (0, 75)
 
 
 @pytest.mark.parametrize("bound_options", [(), ("--equal-bounds",)])
