@@ -82,7 +82,10 @@ void LivenessChecker::on_view(const View& view) {
     return table.routes[index].owner != NodeId::none;
   });
   const bool creates_home = std::exchange(home_count_, home_count) < home_count;
-  if (members_ != view.members || has_deletion || creates_key_pool || creates_home ||
+  // R243: this view begins a new term of every task shard.
+  const bool finishes_round =
+      !std::exchange(is_round_finished_, view.is_round_finished) && view.is_round_finished;
+  if (members_ != view.members || finishes_round || has_deletion || creates_key_pool || creates_home ||
       has_pool_usage_changed || (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();

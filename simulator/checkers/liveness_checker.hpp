@@ -65,6 +65,7 @@ class LivenessChecker final : public Observer {
   std::map<ShardId, ShardMoves> shard_moves_;
   std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
   std::ptrdiff_t home_count_ = 0;             ///< The nodes that are chosen homes.
+  bool is_round_finished_ = false;
   bool has_key_pool_ = false;
   /// The run loads a snapshot, or its leavers or workers wait for one.
   bool is_waiting_for_disk_ = false;

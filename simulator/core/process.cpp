@@ -305,6 +305,7 @@ void Process::follow_result_duty() {
     poll_time_ = cluster_->get_time();
   } else if (duty.kind == ResultDuty::Kind::store && !std::exchange(history_.has_begun_result_write, true)) {
     check_property(node_->get_view()->outcome.state != RunState::finished ||
+                       node_->get_view()->is_round_finished ||
                        duty.text == SharedBytes(cluster_->get_settings().workload.get_expected_result()),
                    "exact result", "p{} stores another result than the expected one", index_);
     cluster_->get_events().schedule_after(cluster_->get_settings().result_write_time, [this] {

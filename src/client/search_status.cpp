@@ -30,7 +30,11 @@ void add_stored_progress(JobStatus& status, const JobDirectory& directory) {
     return;
   }
   try {
-    status.add_search_report(read_progress_file(directory));
+    // A restart can take back the bound and the incumbent of an earlier run.
+    if (const std::optional<ProgressReport> report = read_progress_file(directory);
+        report && (!status.run || report->run_number >= status.run->run_number)) {
+      status.add_search_report(report);
+    }
     if (status.state != RunState::running && status.work.task_count == 0) {
       status.work.task_count = read_task_count(status, directory);
     }

@@ -135,7 +135,8 @@ std::vector<Supply> TaskService::poll(Report& report) {
   }
   start_phase();
   finisher_.poll(report);
-  if (active_ != nullptr && !is_phase_begun_ && !is_stopping_ && !context_.get_view().is_round_finished && !get_task_machine(*active_).has_finished_round(phase_index_)) {
+  if (active_ != nullptr && !is_phase_begun_ && !is_stopping_ && !context_.get_view().is_round_finished &&
+      !get_task_machine(*active_).has_finished_round(phase_index_)) {
     const bool has_chunks = !get_task_machine(*active_).get_chunks().empty();
     begin_worker_phase(has_chunks ? phase_values_.poll_phase() : phase_values_.find_phase());
   }

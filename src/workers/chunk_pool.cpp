@@ -183,8 +183,8 @@ std::vector<Chunk> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, st
   std::vector<Chunk> chunks;
   std::size_t size = 0;
   bool is_withdrawn = true;
-  for (auto entry = prioritized_chunks_.begin();
-       !has_finished_round_ && entry != prioritized_chunks_.end() && entry->first < priority && size < max_withdrawal_size;
+  for (auto entry = prioritized_chunks_.begin(); !has_finished_round_ && entry != prioritized_chunks_.end() &&
+                                                 entry->first < priority && size < max_withdrawal_size;
        is_withdrawn = !is_withdrawn) {
     if (is_withdrawn && may_withdraw(entry->second, max_sequence)) {
       size += entry->second.bytes.size() + sizeof(Chunk);

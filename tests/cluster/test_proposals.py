@@ -25,8 +25,11 @@ def format_witness(index):
     return json.dumps({"index": index, "padding": ""})
 
 
-def get_incumbent_index(status):
-    return (status.get("incumbent", {}).get("witness") or {}).get("index")
+def wait_for_incumbent(cluster, index):
+    witness = json.loads(format_witness(index))
+    return cluster.wait_for_status(
+        lambda status: status.get("incumbent", {}).get("witness") == witness, "the proposal"
+    )
 
 
 @pytest.mark.sanitizer
@@ -37,7 +40,7 @@ def test_proposals_become_the_incumbent_and_end_the_search(cluster):
     process.assert_exit_code(0)
     assert process.read_stdout() == f"proposed a solution with the value {DEPTH + 2}\n"
     propose_text(cluster, format_witness(LAST_INDEX - 9)).assert_exit_code(0)
-    status = cluster.wait_for_status(lambda status: get_incumbent_index(status) == LAST_INDEX - 2, "the proposal")
+    status = wait_for_incumbent(cluster, LAST_INDEX - 2)
     propose_text(cluster, json.dumps(status)).assert_exit_code(0)
     propose_text(cluster, format_witness(LAST_INDEX)).assert_exit_code(0)
     cluster.assert_finished({"optimum": DEPTH, "witness": {"index": LAST_INDEX, "padding": ""}})
@@ -53,7 +56,7 @@ def test_acknowledged_proposal_survives_the_crash_of_all_nodes(cluster):
     cluster.kill_nodes(nodes)
     (cluster.job_directory / "progress.json").unlink(missing_ok=True)
     cluster.start_node()
-    cluster.wait_for_status(lambda status: get_incumbent_index(status) == LAST_INDEX - 2, "the proposal")
+    wait_for_incumbent(cluster, LAST_INDEX - 2)
     cluster.kill_processes()
 
 

@@ -47,7 +47,8 @@ def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path):
     expected_workers = collections.Counter({node.pid: 2 for node in nodes})
 
     def count_workers():
-        return collections.Counter(start.pid for start in read_starts(log_path) if start.worker_task_count == 0)
+        starts = read_starts(log_path)
+        return collections.Counter(start.pid for start in starts if start.worker_task_count == 0)
 
     wait_until(lambda: count_workers() >= expected_workers, "a task on every worker")
     cluster.wait_for_status(lambda status: status["oldest_task_seconds"] > 1, "the end of the splits")
@@ -72,14 +73,15 @@ def test_task_that_only_respawns_itself_makes_progress(cluster, log_path):
 
 
 def test_task_that_returns_before_the_leave_deadline_counts(cluster, log_path):
-    (leaver,) = cluster.start_nodes(1, "--leave-timeout-ms", 4000, "deadline", 10**7, log_path, worker_count=1)
+    leaver = cluster.start_node("--leave-timeout-ms", 4000, "deadline", 10**7, log_path, worker_count=1)
     wait_until(lambda: read_starts(log_path), "the first task")
     joiner = cluster.start_node()
     cluster.wait_for_stable_members([leaver, joiner])
     cluster.remove_nodes([leaver])
-    durations_ns = [leaver.wait_for_event(name)["unix_time_ns"] for name in ("leaving", "left")]
-    assert durations_ns[1] - durations_ns[0] > 1.5e9
-    wait_until(lambda: any(start.pid == joiner.pid and start.begin > 0 for start in read_starts(log_path)), "the remainder")
+    times_ns = [leaver.wait_for_event(name)["unix_time_ns"] for name in ("leaving", "left")]
+    assert times_ns[1] - times_ns[0] > 1.5e9
+    starts = wait_until(lambda: read_starts(log_path)[1:], "the remainder")
+    assert starts[0].pid == joiner.pid and starts[0].begin > 0
     cluster.kill_processes()
 
 

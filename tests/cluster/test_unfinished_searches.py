@@ -104,7 +104,8 @@ def test_witness_that_is_too_large_for_reports_leaves_its_value_and_the_bound(cl
     cluster.program = "frontier-search"
     cluster.start_nodes(2, 40, "--task-us", 20_000, "--witness-size", 5 << 20, "--prune", worker_count=1)
     status = cluster.wait_for_status(lambda status: "gap" in status, "a gap")
-    assert status["proven_bound"] == 40 < status["incumbent"]["value"] and status["incumbent"]["witness"] is None
+    assert status["proven_bound"] == 40 < status["incumbent"]["value"]
+    assert status["incumbent"]["witness"] is None
     cluster.kill_processes()
 
 

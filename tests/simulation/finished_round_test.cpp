@@ -14,16 +14,10 @@ class FinishRules : public Scenario {
     get_settings().workload.finishing_task = 3000;
   }
 
-  Process* find_finisher() {
-    for (Process* process : get_cluster().get_live_processes()) {
-      const auto& replicas = process->get_node().get_replicas();
-      if (const auto entry = replicas.find(get_task_shard(*process));
-          entry != replicas.end() &&
-          dynamic_cast<const TaskMachine&>(entry->second->get_machine()).has_finished_round(0)) {
-        return process;
-      }
-    }
-    return nullptr;
+  /// Returns whether the first task shard, on which the first worker starts, has the finish on `process`.
+  static bool has_finish(const Process& process) {
+    const auto& machine = process.get_node().get_replicas().at(root_shard)->get_machine();
+    return dynamic_cast<const TaskMachine&>(machine).has_finished_round(0);
   }
 };
 
@@ -35,17 +29,19 @@ TEST_P(FinishRules, EndsWithoutThePendingTasks) {
 }
 
 TEST_P(FinishRules, UncommittedFinishDropsNoTask) {
+  get_settings().workload.phase_task_counts = {1'000'000};
   start_nodes(6);
-  wait_until([&] { return find_finisher() != nullptr; });
-  Process* const finisher = find_finisher();
+  Process& founder = get_cluster().get_process(NodeId{1});
   block_packets(
-      [source = finisher->get_endpoint()](const Packet& packet) {
-        return packet.source == source && packet.get_type() == MessageType::append;
+      [&](const Packet& packet) {
+        return packet.source == founder.get_endpoint() && packet.get_type() == MessageType::append &&
+               has_finish(founder);
       },
-      1s);
-  get_cluster().run_for(50ms);
-  get_faults().crash_processes({finisher}, CloseMode::reset);
-  wait_for_branch("chunks_dropped");
+      5s);
+  wait_until([&] { return has_finish(founder); });
+  get_cluster().run_for(200ms);
+  EXPECT_FALSE(get_view().is_round_finished);
+  get_faults().crash_processes({&founder}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
