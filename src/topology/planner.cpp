@@ -32,6 +32,11 @@ bool has_majority_in_one_rack(const FailureDomains::Selection& voters) {
 /// holders that it removes must be silent, and the replica set must not shrink below `replica_count`.
 void apply_promotions(View& next, const ViewRequests& requests, std::size_t replica_count) {
   const auto is_silent = [&](NodeId id) { return requests.silent_nodes.contains(id); };
+  const auto count_remaining = [&](const std::vector<NodeId>& replicas) -> std::size_t {
+    return std::ranges::count_if(replicas, [&](NodeId id) {
+      return std::ranges::count(requests.evictions, id, &Eviction::node) == 0;
+    });
+  };
   struct Change {
     std::set<NodeId> promoted_nodes;
     std::set<NodeId> removed_nodes;
@@ -59,7 +64,7 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
     std::vector<NodeId> replicas = shard.replicas;
     replicas.insert(replicas.end(), change.promoted_nodes.begin(), change.promoted_nodes.end());
     std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
-    if (replicas.size() >= std::min(replica_count, shard.replicas.size())) {
+    if (count_remaining(replicas) >= std::min(replica_count, count_remaining(shard.replicas))) {
       shard.replicas = std::move(replicas);
       shard.release_frozen_holders();
       std::erase_if(shard.learners,

@@ -14,10 +14,11 @@ class FinishRules : public Scenario {
     get_settings().workload.finishing_task = 3000;
   }
 
-  /// Returns whether the first task shard, on which the first worker starts, has the finish on `process`.
   static bool has_finish(const Process& process) {
-    const auto& machine = process.get_node().get_replicas().at(root_shard)->get_machine();
-    return dynamic_cast<const TaskMachine&>(machine).has_finished_round(0);
+    return std::ranges::any_of(process.get_node().get_replicas(), [](const auto& entry) {
+      const auto* machine = dynamic_cast<const TaskMachine*>(&entry.second->get_machine());
+      return machine != nullptr && machine->has_finished_round(0);
+    });
   }
 };
 
@@ -31,17 +32,21 @@ TEST_P(FinishRules, EndsWithoutThePendingTasks) {
 TEST_P(FinishRules, UncommittedFinishDropsNoTask) {
   get_settings().workload.phase_task_counts = {1'000'000};
   start_nodes(6);
-  Process& founder = get_cluster().get_process(NodeId{1});
+  const auto find_finisher = [&]() -> Process* {
+    const auto finisher = std::ranges::find_if(get_cluster().get_live_processes(),
+                                               [](const Process* process) { return has_finish(*process); });
+    return finisher == get_cluster().get_live_processes().end() ? nullptr : *finisher;
+  };
   block_packets(
       [&](const Packet& packet) {
-        return packet.source == founder.get_endpoint() && packet.get_type() == MessageType::append &&
-               has_finish(founder);
+        const Process* finisher = packet.get_type() == MessageType::append ? find_finisher() : nullptr;
+        return finisher != nullptr && packet.source == finisher->get_endpoint();
       },
       5s);
-  wait_until([&] { return has_finish(founder); });
+  wait_until([&] { return find_finisher() != nullptr; });
   get_cluster().run_for(200ms);
   EXPECT_FALSE(get_view().is_round_finished);
-  get_faults().crash_processes({&founder}, CloseMode::reset);
+  get_faults().crash_processes({find_finisher()}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
