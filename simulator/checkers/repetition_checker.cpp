@@ -24,7 +24,7 @@ void RepetitionChecker::watch_task_call(Call& call, Process& process) {
   }
   const Update update{.operand = decode<std::int64_t>(call.argument), .phase_index = view->phase.index};
   call.on_done = [state = state_, &process, update, on_done = std::move(call.on_done)](Call& completed) {
-    if (completed.status == CallStatus::ok && decode<std::int64_t>(completed.result) > update.operand) {
+    if (completed.status == CallStatus::ok) {
       get_commit_marker(update.operand).add(process.get_objects(), update.operand);
       state->updates[remove_home(completed.key.address)].push_back(update);
     }

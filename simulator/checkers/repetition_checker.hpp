@@ -8,7 +8,7 @@
 
 namespace lifeline::detail::simulator {
 
-/// R220: if a client's `write` raises a value that a task's `update_min` has lowered in the same phase, that
+/// R220: if a client's `write` exceeds the operand of a task's earlier `update_min` in the same phase, that
 /// task must commit. Otherwise its repetition would undo the `write`. Requires that operands are unique.
 class RepetitionChecker {
  public:
@@ -33,7 +33,7 @@ class RepetitionChecker {
   /// The call of a client can outlive the run, so it refers to this weakly.
   struct State {
     Cluster* cluster = nullptr;
-    std::map<ObjectAddress, std::vector<Update>> updates;  ///< Those that have changed their object.
+    std::map<ObjectAddress, std::vector<Update>> updates;
   };
 
   std::shared_ptr<State> state_;

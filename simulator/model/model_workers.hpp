@@ -40,6 +40,10 @@ class ModelWorkers final : public SimulatedWorkers {
   RecordBlocks take_key_records() override;
   void stop() override;
   [[nodiscard]] WorkerLoad get_load() const override;
+  [[nodiscard]] bool needs_rollback() const override { return needs_rollback_; }
+
+  /// As after an interrupt that the node survives (R97).
+  void request_rollback() { needs_rollback_ = true; }
 
   [[nodiscard]] Time get_next_event_time() const override { return next_event_time_; }
   bool advance_tasks() override;
@@ -82,6 +86,7 @@ class ModelWorkers final : public SimulatedWorkers {
   std::uint32_t thief_worker_count_ = 0;
   bool is_stopped_ = false;
   bool needs_work_ = true;
+  bool needs_rollback_ = false;
   bool has_uncollected_withdrawal_ = false;
   Time next_event_time_ = never;
   Time pause_time_ = never;

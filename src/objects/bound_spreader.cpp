@@ -11,6 +11,12 @@ constexpr std::size_t bytes_per_update = 256;
 
 }  // namespace
 
+Proposer get_proposer(const MemberContext& context, NodeId member) {
+  const View& view = context.get_view();
+  const ShardConfig* shard = view.find_shard(view.find_member(member)->task_shard);
+  return shard == nullptr ? Proposer{} : Proposer{context.get_job().run_number, shard->term, shard->id};
+}
+
 BoundSpreader::BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway)
     : context_(context), messenger_(messenger), gateway_(gateway) {
   messenger.register_handler(this, &BoundSpreader::on_announcement);
@@ -28,11 +34,7 @@ void BoundSpreader::on_view(const TreePosition& tree) {
           std::pair(std::exchange(entries_, {}), std::exchange(positions_, {})));
     }
   }
-  const View& view = context_.get_view();
-  const ShardConfig* own_shard = view.find_shard(view.find_member(context_.get_self())->task_shard);
-  const Proposer own_proposer = own_shard == nullptr
-                                    ? Proposer{}
-                                    : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id};
+  const Proposer own_proposer = get_proposer(context_, context_.get_self());
   gateway_.set_proposer(own_proposer);
   if (std::erase_if(proposers_, [this](const Proposer& proposer) { return is_rolled_back(proposer); }) > 0) {
     for (auto& [revision, entry] : entries_) {

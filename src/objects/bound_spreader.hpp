@@ -12,6 +12,9 @@
 
 namespace lifeline::detail {
 
+/// Returns the current workers of `member`.
+Proposer get_proposer(const MemberContext& context, NodeId member);
+
 /// Floods committed records along the tree, and passes them to the workers. All of it is soft state that
 /// ends with the phase.
 class BoundSpreader {
@@ -25,6 +28,8 @@ class BoundSpreader {
   void merge_updates(std::uint64_t phase_index, const std::vector<BoundUpdate>& updates,
                      NodeId source = NodeId::none);
 
+  [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
+
  private:
   /// Numbers the changes of the entries from 1.
   using Revision = std::uint64_t;
@@ -35,7 +40,6 @@ class BoundSpreader {
   };
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
-  [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
   /// Like is_rolled_back(), for the proposer of a record that the caller then discards.
   [[nodiscard]] bool should_discard(const Proposer& proposer) const;
   void send_repair();

@@ -1,5 +1,6 @@
 #include "objects/confirmation_log.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "objects/object_names.hpp"
@@ -28,11 +29,22 @@ void ConfirmationLog::add_read(const ObjectAddress& address, TypeId type, BytesV
   get_entry(address, type).read_value_key = get_value_key(type, state);
 }
 
-void ConfirmationLog::add_unconfirmed_call(const Call& call, bool is_listed) {
-  const auto [opcode, operand] = find_task_update(make_operation(call)).value();
+void ConfirmationLog::add_unconfirmed_call(const Call& call, const UnconfirmedResult& result) {
+  const std::uint64_t publication_id = call.origin.value().publication_id;
+  const Opcode opcode = find_task_update(make_operation(call)).value().opcode;
   const std::scoped_lock lock(mutex_);
-  Encoder(get_entry(call.key.address, call.type).update_confirmations)
-      .write(UpdateConfirmation{is_listed, {opcode, is_listed ? operand : BytesView()}});
+  std::vector<UpdateConfirmation>& confirmations =
+      get_entry(call.key.address, call.type).update_confirmations;
+  auto confirmation = std::ranges::find_if(confirmations, [&](const UpdateConfirmation& other) {
+    return other.publication_id == publication_id && other.opcode == opcode;
+  });
+  if (confirmation == confirmations.end()) {
+    confirmation = confirmations.insert(confirmation, {.publication_id = publication_id, .opcode = opcode});
+  }
+  confirmation->unlisted_count += result.is_listed ? 0 : 1;
+  if (result.equal_updates && !result.equal_updates->proposers.empty()) {
+    confirmation->repeated_updates.push_back(*result.equal_updates);
+  }
 }
 
 void ConfirmationLog::clear() {
@@ -59,7 +71,7 @@ bool ConfirmationLog::take_updates(Bytes& batch) {
       confirms_record |= is_record;
     }
     if (!entry.update_confirmations.empty()) {
-      append(Opcode::confirm_updates, entry.update_confirmations);
+      append(Opcode::confirm_updates, encode(entry.update_confirmations));
     }
     if (entry.read_value_key) {
       append(Opcode::note_provisional_read,

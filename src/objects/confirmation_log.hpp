@@ -18,7 +18,7 @@ class ConfirmationLog {
   void add_update(const ObjectAddress& address, TypeId type, BytesView operand, bool has_changed_object);
   void add_read(const ObjectAddress& address, TypeId type, BytesView state);
   /// R220: `call` has got the status `needs_confirmation`.
-  void add_unconfirmed_call(const Call& call, bool is_listed);
+  void add_unconfirmed_call(const Call& call, const UnconfirmedResult& result);
 
   /// Appends the entries to a batch of deferred updates, and clears them. Returns whether they confirm the
   /// value of a record.
@@ -34,7 +34,7 @@ class ConfirmationLog {
     TypeId type = 0;
     std::optional<Bytes> stored_value;
     std::optional<std::uint64_t> read_value_key;
-    Bytes update_confirmations;  ///< The argument of Opcode::confirm_updates.
+    std::vector<UpdateConfirmation> update_confirmations;
   };
 
   Entry& get_entry(const ObjectAddress& address, TypeId type);

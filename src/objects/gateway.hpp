@@ -41,6 +41,8 @@ class ObjectGateway {
 
   /// The generation is 0 unless `phase_index` is the current phase.
   [[nodiscard]] Session get_session(std::uint64_t phase_index) const;
+  /// Returns a number that this gateway returns only once.
+  std::uint64_t allocate_serial_number() { return ++last_serial_number_; }
   void submit_call(std::uint64_t generation, const CallPointer& call);
   std::shared_ptr<WorkerBound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
   /// Returns the best record that the node or `worker` knows.
@@ -92,6 +94,7 @@ class ObjectGateway {
   std::vector<CallPointer> calls_;
   std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
   std::atomic<bool> has_checkpoint_request_ = false;
+  std::atomic<std::uint64_t> last_serial_number_ = 0;
   std::optional<Proposer> proposer_;
   std::shared_ptr<BoundMap> bounds_ = std::make_shared<BoundMap>();
   /// Those of earlier generations that a rolled-back task may still read. They keep improving, because the

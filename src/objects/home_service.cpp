@@ -4,6 +4,7 @@
 #include <new>
 #include <utility>
 
+#include "objects/bound_spreader.hpp"
 #include "objects/request_stream.hpp"
 #include "wire/hash.hpp"
 
@@ -170,6 +171,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     ObjectRequest tried_request = request;
     tried_request.failed_indices = std::move(*failed_indices);
     tried_request.phase_index = view.phase.index;
+    tried_request.proposer = is_client ? Proposer() : get_proposer(context_, requester.node);
     if (requester.needs_durable_replies() && is_command(request)) {
       tried_request.client = log_writer_.prepare_request(*primary, queued.max_home_index);
       execute_client_request(*primary, requester.address, tried_request);

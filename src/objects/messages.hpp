@@ -66,6 +66,7 @@ struct ObjectRequest {
   /// shard.
   Epoch queried_version = 0;
   std::optional<ClientId> client_id;  ///< In the batches of a client.
+  Proposer proposer;  ///< R222: set by the primary. The sender's current workers, if it has any.
   SharedBytes operations;
   /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
   std::vector<std::uint32_t> failed_indices;

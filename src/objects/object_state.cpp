@@ -312,7 +312,7 @@ OperationResult ObjectState::execute_operation(const ObjectRequest& request, Ope
       reply_bytes_ >= max_kept_reply_bytes && !is_overtaken ? large_reply_size : SIZE_MAX;
   const OperationResult result =
       request.client ? store_.execute_client_operation(operation, request.client_id.value_or(0))
-                     : store_.execute_task_operation(operation, request.phase_index);
+                     : store_.execute_task_operation(operation, request.phase_index, request.proposer);
   if (result.status == CallStatus::reply_full) {
     reply_queue_.add_session(request.session);
   } else {

@@ -151,10 +151,11 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
       is_hidden_group(group) ? table.get_size().object_count - previous_size.object_count : 0;
 }
 
-// No result for a client depends on the three excluded groups.
+// No result for a client depends on the excluded groups, unless the client log determines them.
 std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) const {
   if (!stamps_.is_recording() || client_opcode_ || key.group == set_up_group ||
-      key.group == provisional_read_group || key.group == held_update_group) {
+      key.group == provisional_read_group || key.group == held_update_group ||
+      key.group == refused_client_group) {
     return std::nullopt;
   }
   return is_hidden_group(key.group) ? ObjectKey{.address = key.address} : key;
@@ -227,7 +228,10 @@ bool ObjectStore::is_brief_operation(const Operation& operation) const {
   }
   const std::optional<StoredObject> object = find_object(operation.key);
   return !object || (object->state.size() <= max_brief_size &&
-                     !accumulators_.contains(remove_home(operation.key.address)));
+                     !accumulators_.contains(remove_home(operation.key.address)) &&
+                     // R220 compares the new state by the type's own order.
+                     (!find_object({.address = operation.key.address, .group = uncommitted_group}) ||
+                      is_number_type(resolve_layout_id(object->type))));
 }
 
 void ObjectStore::prefetch_objects(BytesView batch) const {
@@ -244,8 +248,7 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
   }
   const std::optional<StoredObject> object = key.group == 0 ? find_object(key) : std::nullopt;
   const bool is_watched = object && object->is_watched;
-  has_changed_state_ = !object || object->state != state;
-  if (object && has_changed_state_) {
+  if (object && object->state != state) {
     if (client_opcode_ &&
         load_uncommitted_updates(key.address).may_undo_update(type, *client_opcode_, state)) {
       return CallStatus::uncommitted_update;

@@ -36,8 +36,9 @@ class ObjectStore {
   OperationResult execute_client_operation(const Operation& operation, ClientId client);
 
   /// Like execute_operation(), for a task of phase `phase_index`. Returns `needs_confirmation` for an update
-  /// that R220 tracks.
-  OperationResult execute_task_operation(const Operation& operation, std::uint64_t phase_index);
+  /// with an origin (R220).
+  OperationResult execute_task_operation(const Operation& operation, std::uint64_t phase_index,
+                                         const Proposer& proposer);
 
   [[nodiscard]] const ChangeStamps& get_stamps() const { return stamps_; }
   [[nodiscard]] ChangeStamps& get_stamps() { return stamps_; }
@@ -235,7 +236,6 @@ class ObjectStore {
   Bytes new_state_;
   Bytes result_;
   bool has_result_of_update_ = false;
-  bool has_changed_state_ = false;  ///< Set by store_state().
   bool has_restored_summary_ = false;
 };
 

@@ -20,35 +20,32 @@ void ObjectStore::store_uncommitted_updates(const ObjectAddress& address, const 
   }
 }
 
-OperationResult ObjectStore::execute_task_operation(const Operation& operation, std::uint64_t phase_index) {
-  has_changed_state_ = false;
-  const OperationResult result = execute_operation(operation);
-  // No task of an earlier phase runs again.
-  if (!is_success(result.status) || phase_index < summary_.set_up_phase_index ||
-      !(has_changed_state_ || find_object({.address = operation.key.address, .group = uncommitted_group}))) {
-    return result;
+OperationResult ObjectStore::execute_task_operation(const Operation& operation, std::uint64_t phase_index,
+                                                    const Proposer& proposer) {
+  // R222: the repetition of a rolled-back task may have committed already, and released a client's update.
+  if (operation.origin && operation.origin->term != proposer.term) {
+    return {CallStatus::cancelled};
   }
-  const std::optional<TaskUpdate> update = find_task_update(operation);
-  if (!update) {
+  const OperationResult result = execute_operation(operation);
+  const std::optional<TaskUpdate> update =
+      operation.origin && is_success(result.status) ? find_task_update(operation) : std::nullopt;
+  // No task of an earlier phase runs again.
+  if (!update || phase_index < summary_.set_up_phase_index) {
     return result;
   }
   advance_set_up_phase(phase_index);
   UncommittedUpdates updates = load_uncommitted_updates(operation.key.address);
-  bool is_listed = true;
-  if (has_changed_state_) {
-    is_listed = updates.add_update(operation.type, *update);
-    store_uncommitted_updates(operation.key.address, updates);
-  } else if (!updates.is_listed(*update)) {
-    return result;
-  }
-  result_ = encode(UnconfirmedResult{is_listed, result});
+  UnconfirmedResult unconfirmed = updates.add_update(operation.type, *update, *operation.origin, proposer);
+  unconfirmed.result = result;
+  store_uncommitted_updates(operation.key.address, updates);
+  result_ = encode(unconfirmed);
   return {CallStatus::needs_confirmation, result_};
 }
 
 void ObjectStore::confirm_updates(const Operation& operation) {
   UncommittedUpdates updates = load_uncommitted_updates(operation.key.address);
-  for (Decoder decoder(operation.argument); !decoder.get_remainder().empty();) {
-    updates.confirm_update(decoder.read<UpdateConfirmation>());
+  for (const UpdateConfirmation& confirmation : decode<std::vector<UpdateConfirmation>>(operation.argument)) {
+    updates.confirm_updates(confirmation);
   }
   store_uncommitted_updates(operation.key.address, updates);
 }

@@ -17,16 +17,29 @@ void append_deferred_update(Bytes& batch, const ObjectAddress& address, TypeId t
   append_operation(batch, {.key = {.address = address}, .type = type, .opcode = Opcode::combine}, operand);
 }
 
+void append_call(Bytes& batch, const Call& call) {
+  Operation operation = make_operation(call);
+  if (!call.origin) {
+    return append_operation(batch, operation, call.argument);
+  }
+  operation.set_up_step = update_origin_marker;
+  append_operation(batch, operation, call.argument);
+  Encoder(batch).write(*call.origin);
+}
+
 Operation make_operation(const Call& call) {
-  return {{.key = call.key, .type = call.type, .set_up_step = call.set_up_step, .opcode = call.opcode},
-          call.argument};
+  Operation operation{
+      {.key = call.key, .type = call.type, .set_up_step = call.set_up_step, .opcode = call.opcode},
+      call.argument};
+  operation.origin = call.origin;
+  return operation;
 }
 
 void complete_call(Call& call, CallStatus status, BytesView result) {
   if (status == CallStatus::needs_confirmation) {
     const auto unconfirmed = decode<UnconfirmedResult>(result);
     if (call.on_unconfirmed) {
-      call.on_unconfirmed(call, unconfirmed.is_listed);
+      call.on_unconfirmed(call, result);
     }
     status = unconfirmed.result.status;
     result = unconfirmed.result.bytes;

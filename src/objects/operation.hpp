@@ -18,6 +18,9 @@ struct OperationHeader {
 };
 static_assert(is_raw<OperationHeader>());
 
+/// As OperationHeader::set_up_step in a batch: there is no step, and an UpdateOrigin follows the argument.
+inline constexpr std::uint64_t update_origin_marker = UINT64_MAX;
+
 /// Bounds the result of a user's operation, which every replica builds and keeps.
 inline constexpr std::size_t max_result_size = 4 * max_object_size;
 
@@ -27,9 +30,11 @@ struct Operation : OperationHeader {
   /// repeat.
   std::size_t max_update_result_size = SIZE_MAX;
   bool has_failed_trial = false;  ///< R83: the operation is not executed, and returns `allocation_failure`.
+  std::optional<UpdateOrigin> origin{};
 };
 
 void append_operation(Bytes& batch, OperationHeader header, BytesView argument);
+void append_call(Bytes& batch, const Call& call);
 Operation make_operation(const Call& call);
 
 /// Calls `visit` for each operation of `batch`. Throws DecodeError.
@@ -37,7 +42,12 @@ template <typename Visitor>
 void visit_operations(BytesView batch, Visitor visit) {
   for (Decoder decoder(batch); !decoder.get_remainder().empty();) {
     const auto header = decoder.read<OperationHeader>();
-    visit(Operation{header, decoder.read_raw(header.argument_size)});
+    Operation operation{header, decoder.read_raw(header.argument_size)};
+    if (header.set_up_step == update_origin_marker) {
+      operation.set_up_step = 0;
+      operation.origin = decoder.read<UpdateOrigin>();
+    }
+    visit(operation);
   }
 }
 

@@ -43,7 +43,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
   operations.reserve(size);
   for (const Entry& entry : batch.entries) {
     if (!entry.is_combined) {
-      append_operation(operations, make_operation(*entry.call), entry.call->argument);
+      append_call(operations, *entry.call);
     }
   }
   batch.is_ordered = settings.is_monitor && !needs_session;

@@ -2,15 +2,23 @@
 
 #include <algorithm>
 #include <new>
+#include <utility>
 
-#include "objects/provisional_update.hpp"
+#include "wire/hash.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-/// Bounds the cost of each update of the object. It holds about 300 updates of an integer.
-constexpr std::size_t max_listed_bytes = 4096;
+/// Bounds the cost of each update of the object. It holds about 180 updates of an integer.
+constexpr std::size_t max_listed_bytes = 8192;
+
+struct ListedUpdate {
+  std::uint64_t update_hash = 0;  ///< Of the task and `update`.
+  std::uint64_t publication_id = 0;
+  Proposer proposer;
+  TaskUpdate update;
+};
 
 bool is_user_opcode(Opcode opcode) {
   return opcode >= Opcode::first_user_opcode;
@@ -27,8 +35,11 @@ std::optional<Bytes> apply_update(TypeId type, const TaskUpdate& update, BytesVi
   const OperationFunction function = find_operation(resolve_layout_id(type), update.opcode);
   Bytes new_state;
   Bytes unused_result;
+  std::optional<UserCodeScope> scope;
+  if (is_user_opcode(update.opcode) || !is_number_type(resolve_layout_id(type))) {
+    scope.emplace();
+  }
   try {
-    const UserCodeScope scope;
     const bool is_update = function != nullptr && function(&state, update.operand, new_state, unused_result);
     return is_update ? std::move(new_state) : Bytes(state);
   } catch (const std::bad_alloc&) {
@@ -38,19 +49,39 @@ std::optional<Bytes> apply_update(TypeId type, const TaskUpdate& update, BytesVi
   }
 }
 
-/// Returns the encoding of the first update in `updates` that `matches`, or empty bytes.
-BytesView find_update(BytesView updates, const auto& matches) {
+/// Calls `visit` with each ListedUpdate of `updates` and its encoding.
+void visit_listed_updates(BytesView updates, const auto& visit) {
   for (Decoder decoder(updates); !decoder.get_remainder().empty();) {
     const BytesView remainder = decoder.get_remainder();
-    if (matches(decoder.read<TaskUpdate>())) {
-      return remainder.substr(0, remainder.size() - decoder.get_remainder().size());
-    }
+    const auto listed = decoder.read<ListedUpdate>();
+    visit(listed, remainder.substr(0, remainder.size() - decoder.get_remainder().size()));
   }
-  return {};
 }
 
-BytesView find_equal_update(BytesView updates, const TaskUpdate& update) {
-  return find_update(updates, [&](const TaskUpdate& other) { return other == update; });
+void erase_listed_updates(Bytes& updates, const auto& is_erased) {
+  visit_listed_updates(std::exchange(updates, {}), [&](const ListedUpdate& listed, BytesView encoding) {
+    if (!is_erased(listed)) {
+      updates += encoding;
+    }
+  });
+}
+
+/// Searching the bytes is much faster than decoding them, and a false match costs only time.
+bool may_contain_hash(BytesView updates, std::uint64_t hash) {
+  return updates.find(encode(hash)) != BytesView::npos;
+}
+
+std::optional<EqualUpdates> find_equal_updates(BytesView updates, const ListedUpdate& update) {
+  EqualUpdates equal{.update_hash = update.update_hash};
+  if (may_contain_hash(updates, update.update_hash)) {
+    visit_listed_updates(updates, [&](const ListedUpdate& listed, BytesView /*encoding*/) {
+      if (listed.update_hash == update.update_hash && listed.proposer != update.proposer &&
+          std::ranges::count(equal.proposers, listed.proposer) == 0) {
+        equal.proposers.push_back(listed.proposer);
+      }
+    });
+  }
+  return equal.proposers.empty() ? std::nullopt : std::optional(std::move(equal));
 }
 
 }  // namespace
@@ -68,14 +99,18 @@ std::optional<TaskUpdate> find_task_update(const Operation& operation) {
   return std::nullopt;
 }
 
-bool UncommittedUpdates::is_listed(const TaskUpdate& update) const {
-  return !find_equal_update(listed_updates, update).empty();
-}
-
-bool UncommittedUpdates::add_update(TypeId type, const TaskUpdate& update) {
-  if (listed_updates.size() < max_listed_bytes) {
-    Encoder(listed_updates).write(update);
-    return true;
+UnconfirmedResult UncommittedUpdates::add_update(TypeId type, const TaskUpdate& update,
+                                                 const UpdateOrigin& origin, const Proposer& proposer) {
+  const ListedUpdate listed{.update_hash = hash_pair(hash_pair(origin.task_hash, to_number(update.opcode)),
+                                                     hash_bytes(update.operand)),
+                            .publication_id = origin.publication_id,
+                            .proposer = proposer,
+                            .update = update};
+  UnconfirmedResult result{.is_listed = listed_updates.size() < max_listed_bytes,
+                           .equal_updates = find_equal_updates(listed_updates, listed)};
+  if (result.is_listed) {
+    Encoder(listed_updates).write(listed);
+    return result;
   }
   auto summary = std::ranges::find(summaries, update.opcode, &Summary::opcode);
   if (summary == summaries.end()) {
@@ -83,19 +118,29 @@ bool UncommittedUpdates::add_update(TypeId type, const TaskUpdate& update) {
   }
   if (!is_user_opcode(update.opcode)) {
     const BytesView previous = summary->update_count == 0 ? update.operand : summary->extreme_operand;
-    summary->extreme_operand = apply_update(type, update, previous).value();
+    summary->extreme_operand = apply_update(type, update, previous).value_or(Bytes(previous));
   }
   ++summary->update_count;
-  return false;
+  return result;
 }
 
-void UncommittedUpdates::confirm_update(const UpdateConfirmation& confirmation) {
-  if (confirmation.is_listed) {
-    if (const BytesView entry = find_equal_update(listed_updates, confirmation.update); !entry.empty()) {
-      listed_updates.erase(static_cast<std::size_t>(entry.data() - listed_updates.data()), entry.size());
-    }
-  } else if (const auto summary = std::ranges::find(summaries, confirmation.update.opcode, &Summary::opcode);
-             summary != summaries.end() && --summary->update_count == 0) {
+void UncommittedUpdates::confirm_updates(const UpdateConfirmation& confirmation) {
+  if (may_contain_hash(listed_updates, confirmation.publication_id)) {
+    erase_listed_updates(listed_updates, [&](const ListedUpdate& listed) {
+      return listed.publication_id == confirmation.publication_id;
+    });
+  }
+  // Several rolled-back tasks may be equal, so each repetition confirms only one.
+  for (const EqualUpdates& repeated : confirmation.repeated_updates) {
+    bool is_confirmed = false;
+    erase_listed_updates(listed_updates, [&](const ListedUpdate& listed) {
+      return listed.update_hash == repeated.update_hash &&
+             std::ranges::count(repeated.proposers, listed.proposer) > 0 &&
+             !std::exchange(is_confirmed, true);
+    });
+  }
+  if (const auto summary = std::ranges::find(summaries, confirmation.opcode, &Summary::opcode);
+      summary != summaries.end() && (summary->update_count -= confirmation.unlisted_count) == 0) {
     summaries.erase(summary);
   }
 }
@@ -104,8 +149,11 @@ bool UncommittedUpdates::may_undo_update(TypeId type, Opcode client_opcode, Byte
   const auto changes_state = [&](const TaskUpdate& update) {
     return !is_same_operation(update.opcode, client_opcode) && apply_update(type, update, state) != state;
   };
-  return !find_update(listed_updates, changes_state).empty() ||
-         std::ranges::any_of(summaries, [&](const Summary& summary) {
+  bool has_conflict = false;
+  visit_listed_updates(listed_updates, [&](const ListedUpdate& listed, BytesView /*encoding*/) {
+    has_conflict = has_conflict || changes_state(listed.update);
+  });
+  return has_conflict || std::ranges::any_of(summaries, [&](const Summary& summary) {
            return is_user_opcode(summary.opcode) ? !is_same_operation(summary.opcode, client_opcode)
                                                  : changes_state({summary.opcode, summary.extreme_operand});
          });

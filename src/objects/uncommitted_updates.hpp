@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "objects/operation.hpp"
+#include "objects/provisional_update.hpp"
 
 namespace lifeline::detail {
 
@@ -13,27 +13,36 @@ namespace lifeline::detail {
 struct TaskUpdate {
   Opcode opcode = Opcode::update_min;
   BytesView operand;
-
-  friend bool operator==(const TaskUpdate&, const TaskUpdate&) = default;
 };
 
-/// Returns the update in a task's `operation`. No client can make the repetition of another one take effect,
-/// because records only improve, and only set-up code destroys objects.
+/// Returns the update in a task's `operation`, which must not be read-only. No client can make the repetition
+/// of another one take effect, because records only improve, and only set-up code destroys objects.
 std::optional<TaskUpdate> find_task_update(const Operation& operation);
+
+/// The listed updates of other proposers that equal an update, and whose tasks equal its task.
+struct EqualUpdates {
+  std::uint64_t update_hash = 0;
+  std::vector<Proposer> proposers;
+};
 
 /// The bytes of a result with CallStatus::needs_confirmation.
 struct UnconfirmedResult {
-  bool is_listed = false;  ///< See UncommittedUpdates::add_update.
+  bool is_listed = false;  ///< Otherwise only this execution of the task can confirm the update.
+  std::optional<EqualUpdates> equal_updates;
   OperationResult result;
 };
 
-/// The argument of Opcode::confirm_updates is a sequence of these.
+/// States that the updates of one publication with one opcode have committed. The argument of
+/// Opcode::confirm_updates is a vector of these.
 struct UpdateConfirmation {
-  bool is_listed = false;
-  TaskUpdate update;  ///< The operand is empty unless `is_listed`.
+  std::uint64_t publication_id = 0;
+  Opcode opcode = Opcode::update_min;
+  std::uint64_t unlisted_count = 0;
+  /// For each update that repeats one of a rolled-back task. It has only the proposers that are rolled back.
+  std::vector<EqualUpdates> repeated_updates;
 };
 
-/// The updates that have changed one object in the current phase, and that no committed task has confirmed.
+/// The updates of one object in the current phase, with or without effect, whose tasks have not committed.
 /// Snapshots store this.
 struct UncommittedUpdates {
   /// Stands for the updates with `opcode` that did not fit into `listed_updates`.
@@ -43,16 +52,15 @@ struct UncommittedUpdates {
     Bytes extreme_operand;  ///< The least or the greatest. Empty for a user's operation.
   };
 
-  Bytes listed_updates;  ///< A sequence of TaskUpdate.
+  Bytes listed_updates;  ///< A sequence of ListedUpdate.
   std::vector<Summary> summaries;
 
   [[nodiscard]] bool is_empty() const { return listed_updates.empty() && summaries.empty(); }
-  [[nodiscard]] bool is_listed(const TaskUpdate& update) const;
 
-  /// Returns whether `update` is listed. If so, any task that makes an equal update can confirm it, as the
-  /// repetition of its own task does. Otherwise only this execution can.
-  bool add_update(TypeId type, const TaskUpdate& update);
-  void confirm_update(const UpdateConfirmation& confirmation);
+  /// Returns all but UnconfirmedResult::result.
+  UnconfirmedResult add_update(TypeId type, const TaskUpdate& update, const UpdateOrigin& origin,
+                               const Proposer& proposer);
+  void confirm_updates(const UpdateConfirmation& confirmation);
 
   /// Whether a repetition may change `state`, which a client's operation with `client_opcode` has produced.
   [[nodiscard]] bool may_undo_update(TypeId type, Opcode client_opcode, BytesView state) const;

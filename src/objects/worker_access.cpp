@@ -4,11 +4,16 @@
 #include <optional>
 
 #include "lifeline/objects/constant.hpp"
+#include "wire/hash.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 bool has_constants = false;  // NOLINT(*-avoid-non-const-global-variables): set during static initialization.
+
+/// Bounds the time that large tasks with many updates spend on their own hashes, in each publication.
+constexpr std::size_t max_hashed_byte_count = std::size_t{256} << 10U;
 
 /// Whether a task's `call` stores a value by which other tasks may prune.
 bool stores_bound(const Call& call) {
@@ -57,6 +62,7 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   bounds_.clear();
   constants_.clear();
   confirmations_.clear();
+  next_publication_.reset();
   const auto [generation, proposer] = gateway_->get_session(phase.index);
   generation_ = generation;
   proposer_ = proposer;
@@ -77,6 +83,7 @@ WorkerAccess::CacheScope WorkerAccess::exchange_cache_scope(CacheScope scope) {
 
 Bytes WorkerAccess::take_deferred_updates() {
   Bytes batch = ObjectAccess::take_deferred_updates();
+  next_publication_.reset();
   if (confirmations_.take_updates(batch)) {
     gateway_->request_checkpoint();
   }
@@ -114,6 +121,30 @@ void WorkerAccess::track_provisional_value(Call& call) {
   }
 }
 
+Bytes WorkerAccess::encode_running_task() const {
+  const TaskOrigin* const origin = get_thread_role().origin;
+  return origin == nullptr || origin->running_bag == nullptr ? Bytes()
+                                                             : origin->running_bag->encode_running_task();
+}
+
+void WorkerAccess::track_uncommitted_update(Call& call) {
+  if (call.is_read_only || !find_task_update(make_operation(call))) {
+    return;
+  }
+  if (!next_publication_) {
+    next_publication_ = {.id = hash_bytes(encode(*proposer_, gateway_->allocate_serial_number()))};
+  }
+  auto& [id, hashed_byte_count] = *next_publication_;
+  const Bytes task = hashed_byte_count < max_hashed_byte_count ? encode_running_task() : Bytes();
+  hashed_byte_count += task.size();
+  call.origin = {
+      .task_hash = task.empty() ? id : hash_bytes(task), .publication_id = id, .term = proposer_->term};
+  call.on_unconfirmed = [this](const Call& update, BytesView result) {
+    announce_confirmation();
+    confirmations_.add_unconfirmed_call(update, decode<UnconfirmedResult>(result));
+  };
+}
+
 PhaseOutcome WorkerAccess::run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) {
   if (!has_constants) {
     return set_up();
@@ -126,16 +157,11 @@ PhaseOutcome WorkerAccess::run_set_up(const Phase& phase, const std::function<Ph
 }
 
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
-  if (!is_set_up && proposer_) {
-    track_provisional_value(*call);
-  }
   if (is_set_up) {
     call->set_up_step = ++set_up_step_count_;
-  } else {
-    call->on_unconfirmed = [this](const Call& update, bool is_listed) {
-      announce_confirmation();
-      confirmations_.add_unconfirmed_call(update, is_listed);
-    };
+  } else if (proposer_) {
+    track_provisional_value(*call);
+    track_uncommitted_update(*call);
   }
   const std::size_t argument_bytes = call->argument.size();
   gateway_->submit_call(generation_, call);

@@ -53,6 +53,9 @@ class WorkerAccess : public ObjectAccess {
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
 
+  /// Returns bytes that identify the running task in each of its executions, or none if its bag has no such.
+  [[nodiscard]] virtual Bytes encode_running_task() const;
+
   /// Improves the bound of this worker alone. Requires an earlier load_bound().
   void add_own_record(ObjectAddress address, BytesView record);
 
@@ -63,6 +66,7 @@ class WorkerAccess : public ObjectAccess {
   class BlockingScope;
 
   void track_provisional_value(Call& call);
+  void track_uncommitted_update(Call& call);
   /// Precedes every addition to `confirmations_`.
   void announce_confirmation();
   void record_wait(std::chrono::steady_clock::time_point start_time);
@@ -79,6 +83,11 @@ class WorkerAccess : public ObjectAccess {
   std::uint64_t generation_ = 0;
   std::optional<Proposer> proposer_;
   ConfirmationLog confirmations_;
+  struct NextPublication {
+    std::uint64_t id = 0;
+    std::size_t hashed_byte_count = 0;
+  };
+  std::optional<NextPublication> next_publication_;  ///< From its first update with an UpdateOrigin on.
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
   boost::unordered_flat_map<ObjectAddress, std::shared_ptr<WorkerBound>, AddressHash> bounds_;

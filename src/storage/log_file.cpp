@@ -17,10 +17,9 @@ Bytes encode_size_field(std::uint64_t size) {
   return encode(size, hash_bytes(encode(size)));
 }
 
-/// Returns 0 for a damaged field, which by itself loses no record.
-std::uint64_t decode_size_field(BytesView field) {
+std::optional<std::uint64_t> decode_size_field(BytesView field) {
   const auto size = Decoder(field).read<std::uint64_t>();
-  return field == encode_size_field(size) ? size : 0;
+  return field == encode_size_field(size) ? std::optional(size) : std::nullopt;
 }
 
 void visit_group(BytesView group, std::uint64_t end_offset, const LogRecordVisitor& visit_record) {

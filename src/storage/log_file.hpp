@@ -43,7 +43,8 @@ using LogRecordVisitor =
 struct LogFileSummary {
   std::optional<LogFileName> previous_name;  ///< Nothing if the header is not intact.
   std::uint64_t intact_size = 0;
-  std::uint64_t confirmed_size = 0;  ///< The file is damaged if this exceeds `intact_size`.
+  /// The file is damaged if this exceeds `intact_size`. Nothing if its field is not intact.
+  std::optional<std::uint64_t> confirmed_size;
 };
 
 /// Visits the records of the intact groups in the first `max_size` bytes of the file.

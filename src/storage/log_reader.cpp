@@ -37,7 +37,10 @@ std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileNa
     }
     return std::nullopt;
   }
-  if (summary.intact_size < summary.confirmed_size || (is_named && summary.intact_size == 0)) {
+  if (is_named && !summary.confirmed_size) {
+    survey.defects.push_back(
+        fmt::format("{} has a damaged size field, so it may be truncated", relative_path));
+  } else if (summary.intact_size < summary.confirmed_size || (is_named && summary.intact_size == 0)) {
     survey.defects.push_back(
         fmt::format("{} is damaged or truncated after byte {}", relative_path, summary.intact_size));
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "lifeline/detail/bytes.hpp"
@@ -121,6 +122,13 @@ struct CacheHandle {
   std::uint8_t partition = 0;
 };
 
+/// The execution of a task that has made an update which a client could overwrite (R220).
+struct UpdateOrigin {
+  std::uint64_t task_hash = 0;       ///< Equal for a task and its repetition; `publication_id` if unknown.
+  std::uint64_t publication_id = 0;  ///< Unique in the job. That publication confirms the update.
+  std::uint64_t term = 0;            ///< Of the node's task shard. Its end rolls the task back (R222).
+};
+
 /// One invocation. From its start until `is_done`, the caller reads and writes no other field.
 struct Call {
   ObjectKey key;
@@ -131,6 +139,7 @@ struct Call {
   std::uint32_t home_node_id = 0;  ///< For `create`; 0 leaves the choice to the id.
   std::uint64_t set_up_step = 0;   ///< Numbers the calls of set-up code from 1; otherwise 0.
   Bytes argument;
+  std::optional<UpdateOrigin> origin;
   CacheHandle entry_cache;  ///< Where a task remembers the entry of a Table that is the result.
 
   CallStatus status = CallStatus::ok;
@@ -139,8 +148,8 @@ struct Call {
   std::function<void(Call&)> on_done;  ///< Runs on the thread that completes the call.
   /// Precedes `on_done` if the object's value is provisional. The parameter is whether this call changed it.
   std::function<void(const Call&, bool)> on_provisional;
-  /// Precedes `on_done` after `needs_confirmation`. The parameter is whether the home has listed the update.
-  std::function<void(const Call&, bool)> on_unconfirmed;
+  /// Precedes `on_done` after `needs_confirmation`. The parameter is the encoded UnconfirmedResult.
+  std::function<void(const Call&, BytesView)> on_unconfirmed;
 };
 
 using CallPointer = std::shared_ptr<Call>;

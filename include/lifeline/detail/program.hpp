@@ -256,6 +256,8 @@ class WorkerBag {
 
   /// Requires that process_tasks() has thrown, or that its thread has crashed inside it.
   [[nodiscard]] virtual TaskDescription describe_running_task() const { return {}; }
+  /// Returns only TaskDescription::chunk. The running task may call it.
+  [[nodiscard]] virtual Bytes encode_running_task() const { return {}; }
 
   /// Returns the JSON text of the task that runs next, or else of the bag, or else an empty string.
   [[nodiscard]] virtual std::string describe_next_task() const { return {}; }

@@ -172,12 +172,18 @@ class SearchBag : public WorkerBag {
     if constexpr (requires { &Bag::get_running_task; }) {
       if (const auto* task = bag_.get_running_task()) {
         description.json = describe_value(*task);
-        if constexpr (is_inspectable) {
-          description.chunk = encode(ChunkKind::bag, Bag(std::vector<typename Bag::Task>(1, *task)));
-        }
+        description.chunk = encode_running_task();
       }
     }
     return description;
+  }
+
+  [[nodiscard]] Bytes encode_running_task() const override {
+    if constexpr (is_inspectable) {
+      return encode(ChunkKind::bag, Bag(std::vector<typename Bag::Task>(1, *bag_.get_running_task())));
+    } else {
+      return {};
+    }
   }
 
   [[nodiscard, gnu::cold]] std::string describe_next_task() const override {

@@ -7,12 +7,14 @@ import pytest
 from processes import wait_until
 
 
-def pause_task_after_update(gated_job):
-    """Return the nodes of a job in which a task has lowered `limit/1` to 2, and runs until `pause` is 0."""
+def pause_task_after_update(gated_job, initial_limit=1000):
+    """Return the nodes of a job in which a task has called `update_min(2)` on `limit/1`, and runs until `pause` is 0."""
     nodes = gated_job.start_job(5)
+    gated_job.client.run_operation("write", "limit/1", value=initial_limit)
     gated_job.client.run_operation("create", "pause", value=1)
     gated_job.client.run_operation("write", "gate", value=3)
-    wait_until(lambda: gated_job.read_values(["limit/1"]) == {"limit/1": 2}, "the task's update")
+    find_task_node(gated_job.cluster)
+    wait_until(lambda: gated_job.read_values(["limit/1"]) == {"limit/1": min(initial_limit, 2)}, "the task's update")
     return nodes
 
 
@@ -24,8 +26,9 @@ def find_task_node(cluster):
 
 
 @pytest.mark.parametrize("run_count", [1, 2], ids=["one_crash", "restart"])
-def test_write_waits_for_the_repeated_task(cluster, gated_job, run_count):
-    nodes = pause_task_after_update(gated_job)
+@pytest.mark.parametrize("initial_limit", [1000, 1], ids=["with_effect", "without_effect"])
+def test_write_waits_for_the_repeated_task(cluster, gated_job, run_count, initial_limit):
+    nodes = pause_task_after_update(gated_job, initial_limit)
     client = gated_job.client
     client.send_request("write", "limit/1", value=100)
     read_id = client.send_request("read", "limit/1")

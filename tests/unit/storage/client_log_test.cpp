@@ -126,7 +126,6 @@ TEST_F(ClientLogFileTest, FounderOfAHardLinkedCopyDoesNotFenceTheOriginal) {
 }
 
 TEST_F(ClientLogFileTest, R211EveryMissingTruncatedOrChangedFileIsNamed) {
-  constexpr std::size_t size_field_size = 16;  // Its damage alone loses no record.
   DiskClientLog log = make_log(1);
   for (const ClientLogRecord& record : {make_record(1), make_record(2), make_record(3, 3)}) {
     ASSERT_TRUE(commit_records(log, {record}));
@@ -139,9 +138,11 @@ TEST_F(ClientLogFileTest, R211EveryMissingTruncatedOrChangedFileIsNamed) {
       replace_file(get_path(name), contents.substr(0, offset));
       expect_refusal(name);
       std::string changed_contents = contents;
-      ++changed_contents[std::max(offset, size_field_size)];
-      replace_file(get_path(name), changed_contents);
-      expect_refusal(name);
+      ++changed_contents[offset];
+      for (const std::size_t size : {contents.size(), contents.size() - 1}) {
+        replace_file(get_path(name), changed_contents.substr(0, size));
+        expect_refusal(name);
+      }
     }
     replace_file(get_path(name), contents);
   }
