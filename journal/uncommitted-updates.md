@@ -18,17 +18,37 @@ Records, tables and `create` do not: no client can make their repetition take ef
 
 ## Design
 
-The home lists each task update that changes an object, and the task confirms it with its checkpoint. A repeated task makes an equal update, and so confirms the entry of its lost execution. The
-end of the round discards the rest. The list has 4 KiB. Further updates are only counted, with the extreme operand for a register, so after their rollback a client waits for the end of the round.
+The home lists each task update, and the task confirms it with its checkpoint. The end of the round discards the rest. The list has 8 KiB. Further updates are only counted, with the extreme
+operand for a register, so after their rollback a client waits for the end of the round.
 
 A client's later calls on the object are already in transit when one is refused. The home refuses them until a `resume_calls`. It remembers the client by a random id, because
 a split or a restart changes its session.
 
-## Open: updates without effect
+## Which commit confirms an update
 
-An update that changes nothing is not listed, but its repetition can follow a client's write. The object's own history stays correct, with the update placed after the write. A client can
-notice only through another object. Listing such updates needs two things that are not built: one entry for each checkpoint instead of each call, and the
-proposer in each entry, so that the commit of one of many equal updates releases only those that were rolled back.
+The first version listed only updates with effect, and let any equal update confirm an entry. Both lost writes. `update_min(5)` on the value 3 was repeated after a write of 10. And a
+second task with the same operand released the entry of one that still ran.
+
+| Option | Verdict |
+|---|---|
+| Count equal updates, and let each commit also release one of a rolled-back proposer | Unsound. Many tasks set a flag to 1, so a new task passes for the repetition. |
+| A rolled-back entry stays until the round ends | Sound, but one crash blocks a client for hours. It is the fallback for tasks without an encoding. |
+| An entry has the hash of its task, and the latest equal execution takes it over | Built first. It needs no proposer, but the second of two equal tasks releases the first while that runs. |
+| One entry for each call, with the task's hash, its publication and its proposer | Chosen. |
+
+A publication confirms its own entries by one id for each object. The reply names the other proposers with an equal entry. The worker's node keeps those that its view has rolled back, and each
+repetition then removes one such entry. That decision cannot be the home's, whose replicas must agree without a view. A new task that equals a rolled-back one still passes for its repetition, and
+the repetition for the new one.
+
+The price is starvation. While tasks keep making an update that would undo a write, the write is refused until its timeout. Holding the tasks back instead can deadlock, because a task with a listed
+update may need another one before it can commit.
+
+A rolled-back task may still run, and make its update after its repetition has released a client. So the home cancels an update whose term has ended (R222).
+
+Records need no list, with or without a local filter of proposals: a client can only improve them. `add` commits with its task. Asynchronous calls end before their task does.
+
+**A fault of the first version.** The comparison always opened a scope for user code, which throws on the network thread, and caught that exception as the user's. So the network thread refused every
+update of a client, and a full list ended all replicas. The simulator marks no network thread; a unit test now does.
 
 ## Starvation by large results
 
