@@ -4,17 +4,15 @@ import signal
 
 import pytest
 
-from processes import wait_until
-
 
 def pause_task_after_update(gated_job, initial_limit=1000):
-    """Return the nodes of a job in which a task has called `update_min(2)` on `limit/1`, and runs until `pause` is 0."""
+    """Return the nodes of a job whose task has run `update_min(2)` on `limit/1`, and waits for `pause`."""
     nodes = gated_job.start_job(5)
     gated_job.client.run_operation("write", "limit/1", value=initial_limit)
     gated_job.client.run_operation("create", "pause", value=1)
     gated_job.client.run_operation("write", "gate", value=3)
     find_task_node(gated_job.cluster)
-    wait_until(lambda: gated_job.read_values(["limit/1"]) == {"limit/1": min(initial_limit, 2)}, "the task's update")
+    assert gated_job.read_values(["limit/1"]) == {"limit/1": min(initial_limit, 2)}
     return nodes
 
 
