@@ -13,7 +13,7 @@ import sys
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from suite import elasticity, interfaces, recovery, references, speed
+from suite import elasticity, interfaces, processes, recovery, references, speed
 from suite.comparison import Comparison, Variant, run_comparison
 from suite.programs import CORE_COUNT, Programs
 
@@ -59,7 +59,7 @@ def main() -> None:
     arguments = parse_arguments()
     programs = Programs(arguments.bin_directory.resolve(), arguments.timeout_s)
     comparisons = speed.make_comparisons(programs, arguments.graph_directory)
-    for section in (interfaces, references, elasticity, recovery):
+    for section in (interfaces, processes, references, elasticity, recovery):
         comparisons += section.make_comparisons(programs)
     for pattern, name, command in arguments.peer:
         for comparison in select_comparisons(comparisons, pattern):

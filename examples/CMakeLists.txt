@@ -10,3 +10,13 @@ lifeline_add_program(lattice_animals_recursive NO_INSTALL SOURCES lattice_animal
 lifeline_add_program(sliding_puzzle NO_INSTALL SOURCES sliding_puzzle.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(self_avoiding_walks NO_INSTALL SOURCES self_avoiding_walks.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(shortest_tour NO_INSTALL SOURCES shortest_tour.cpp DEPENDS lifeline::lifeline)
+
+include(CheckLanguage)
+check_language(Fortran)
+if(CMAKE_Fortran_COMPILER AND NOT LIFELINE_SANITIZERS)  # Its sanitizer runtime may differ from that of C++.
+  enable_language(Fortran)
+  add_library(low_autocorrelation_energy OBJECT EXCLUDE_FROM_ALL low_autocorrelation.f90)
+  set_target_properties(low_autocorrelation_energy PROPERTIES EXPORT_COMPILE_COMMANDS OFF)  # For clang-tidy.
+  lifeline_add_program(low_autocorrelation NO_INSTALL SOURCES low_autocorrelation.cpp
+                       DEPENDS lifeline::lifeline low_autocorrelation_energy)
+endif()

@@ -14,6 +14,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/node_process.hpp"
 
@@ -75,6 +76,7 @@ void prepare_process_exit(int exit_code, void* /*argument*/) {
 void restore_process_state() {
   kill_current_descendants();
   stop_adopting_orphans();
+  set_has_worker_processes(false);
   node_context->get_failure_reporter().remove_crash_handler();
   unmark_network_thread();
   restore_signal_actions();
@@ -84,13 +86,15 @@ void restore_process_state() {
 
 ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
   adopt_orphans();
-  get_release_time();  // The child processes that have ended by now delay nothing.
+  set_has_worker_processes(needs_worker_processes(*program));
+  forget_ended_children();
   node_context = new NodeContext(std::move(program), std::move(settings), start_time);
   mark_network_thread();
   // After the workers have started, since threads inherit it. They keep every CPU of the node busy.
   request_short_time_slice();
   const ExitCode exit_code = run_node_process(*node_context);
   node_context->get_failure_reporter().set_membership({});
+  node_context->end_worker_processes();
   // The end of a thread runs the destructors of its bag and of the program's thread_local variables.
   get_thread_pool().post_job([] { node_context->get_workers().end_threads(); });
   flush_streams();

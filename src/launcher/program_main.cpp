@@ -24,6 +24,8 @@
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "processes/template_server.hpp"
+#include "program/single_thread.hpp"
 #include "runtime/listen_address.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
@@ -417,8 +419,12 @@ class ProgramCommands {
 };
 
 int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char* const* argv) {
+  if (is_template_process()) {
+    serve_template(*program);
+  }
   const Time start_time = get_monotonic_time();
   const std::string_view command_name = argc > 1 ? argv[1] : "";
+  set_single_threaded(!program->is_thread_safe() && command_name != "node");
   if (command_name == "node") {
     install_signal_handlers();
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -17,25 +18,48 @@ namespace {
 constexpr Duration min_check_interval = std::chrono::microseconds(100);
 
 std::atomic<Time> execution_start_time{};
+std::atomic<Time> worker_release_time{};
+std::atomic<bool> has_worker_processes = false;
 
-}  // namespace
+std::mutex own_children_mutex;  ///< Guards the next three.
+Time next_check_time{};
+Time own_release_time{};
+std::optional<long> reaped_child_counter;
 
-Time get_release_time() {
-  static std::mutex mutex;
-  static Time next_check_time{};
-  static Time release_time{};
-  static long reaped_child_counter = get_reaped_child_counter();
-  const std::scoped_lock lock(mutex);
+Time compute_own_release_time() {
+  const std::scoped_lock lock(own_children_mutex);
   if (const Time now = get_monotonic_time(); now >= next_check_time) {
     next_check_time = now + min_check_interval;
     // In this order, a child that is reaped in between is seen.
     const bool has_child = has_descendants();
     const long counter = get_reaped_child_counter();
-    if (std::exchange(reaped_child_counter, counter) != counter || has_child) {
-      release_time = get_monotonic_time() + reclaim_delay;
+    if (std::exchange(reaped_child_counter, counter).value_or(counter) != counter || has_child) {
+      own_release_time = get_monotonic_time() + reclaim_delay;
     }
   }
-  return release_time;
+  return own_release_time;
+}
+
+}  // namespace
+
+Time get_release_time() {
+  return has_worker_processes ? worker_release_time.load() : compute_own_release_time();
+}
+
+void forget_ended_children() {
+  const std::scoped_lock lock(own_children_mutex);
+  next_check_time = own_release_time = {};
+  reaped_child_counter = get_reaped_child_counter();
+}
+
+void add_release_time(Time time) {
+  for (Time known_time = worker_release_time;
+       known_time < time && !worker_release_time.compare_exchange_weak(known_time, time);) {
+  }
+}
+
+void set_has_worker_processes(bool value) {
+  has_worker_processes = value;
 }
 
 void begin_execution() {

@@ -15,6 +15,15 @@ inline constexpr Duration reclaim_delay = std::chrono::seconds(1);
 /// has had a child recently. Like the functions below, it is thread-safe.
 Time get_release_time();
 
+/// The child processes that have ended by now, and after a fork those of the parent, delay nothing.
+void forget_ended_children();
+
+/// Makes get_release_time() cover the output of a worker process, which has sent its own release time.
+void add_release_time(Time time);
+
+/// While it is true, the children of this process are worker processes and their template, and delay nothing.
+void set_has_worker_processes(bool value);
+
 /// An interrupt reaches the child processes too, but the node may stay. So it voids only the current
 /// *execution*: the tasks since the latest begin_execution(), which follows each reset of the workers.
 void begin_execution();

@@ -24,6 +24,23 @@ void check_system_call(bool has_succeeded, const char* name) {
   }
 }
 
+/// 0 selects the kernel's default.
+void set_time_slice(std::uint64_t duration_ns) {
+  // The first version of the kernel's struct sched_attr, which the C library may not declare.
+  struct Attributes {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
+      attributes.policy == SCHED_OTHER) {
+    attributes.runtime_ns = duration_ns;
+    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
 }  // namespace
 
 Time get_monotonic_time() {
@@ -83,19 +100,11 @@ void raise_descriptor_limit() {
 }
 
 void request_short_time_slice() {
-  // The first version of the kernel's struct sched_attr, which the C library may not declare.
-  struct Attributes {
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t nice;
-    std::uint32_t priority;
-    std::uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
-      attributes.policy == SCHED_OTHER) {
-    attributes.runtime_ns = 100'000;  // The kernel's minimum. journal/node-process.md has the gain.
-    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
+  set_time_slice(100'000);  // The kernel's minimum. journal/node-process.md has the gain.
+}
+
+void reset_time_slice() {
+  set_time_slice(0);
 }
 
 std::string get_host_name() {

@@ -42,6 +42,9 @@ void raise_descriptor_limit();
 /// Needs no privilege. Has no effect before Linux 6.12.
 void request_short_time_slice();
 
+/// Undoes that, also for a thread or a process that has inherited it.
+void reset_time_slice();
+
 std::string get_host_name();
 
 /// Returns SLURM_TOPOLOGY_ADDR without its last component, which is the node. Empty if that is not set.

@@ -10,6 +10,7 @@
 #include "os/thread_pool.hpp"
 #include "program/merge_duration.hpp"
 #include "program/pending_future.hpp"
+#include "program/single_thread.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -220,6 +221,9 @@ std::unique_ptr<ResultAccumulator> make_background_accumulator(
 }
 
 void run_in_background(std::function<void()> job) {
+  if (is_single_threaded()) {
+    return job();
+  }
   get_thread_pool().post_job([job = std::move(job)] {
     const UserCodeScope scope;
     job();

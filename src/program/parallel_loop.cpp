@@ -1,6 +1,7 @@
 #include "lifeline/detail/parallel_loop.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <exception>
 #include <memory>
@@ -11,6 +12,7 @@
 #include "os/memory.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "program/single_thread.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -23,6 +25,7 @@ constexpr std::size_t max_thread_count = 16;
 constexpr std::size_t max_uncommitted_count = 4 * max_thread_count;
 
 thread_local bool is_in_parallel_loop = false;
+std::atomic<bool> has_single_thread = false;
 
 class ParallelLoop {
  public:
@@ -100,9 +103,18 @@ class ParallelLoop {
 
 }  // namespace
 
+void set_single_threaded(bool value) {
+  has_single_thread = value;
+}
+
+bool is_single_threaded() {
+  return has_single_thread;
+}
+
 void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit) {
-  const std::size_t thread_count =
-      is_in_parallel_loop || count <= 1 ? 1 : std::min({count, get_allowed_cpus().size(), max_thread_count});
+  const std::size_t thread_count = is_in_parallel_loop || is_single_threaded() || count <= 1
+                                       ? 1
+                                       : std::min({count, get_allowed_cpus().size(), max_thread_count});
   const auto loop = std::make_shared<ParallelLoop>(count, body, commit);
   for (std::size_t index = 1; index < thread_count; ++index) {
     get_thread_pool().post_job([loop, origin = get_thread_role().origin] {

@@ -5,7 +5,21 @@
 #include <thread>
 #include <vector>
 
+#include "program/single_thread.hpp"
+
 namespace lifeline::detail {
+namespace {
+
+std::vector<std::shared_ptr<void>>& get_thread_entries() {
+  thread_local std::vector<std::shared_ptr<void>> entries;
+  return entries;
+}
+
+}  // namespace
+
+void destroy_thread_workers() {
+  get_thread_entries().clear();
+}
 
 struct ThreadWorkers::Registry {
   /// Destroys the worker of the thread that owns it.
@@ -52,8 +66,7 @@ void* ThreadWorkers::find_worker() const {
 }
 
 void* ThreadWorkers::add_worker(std::shared_ptr<void> worker) const {
-  thread_local std::vector<std::unique_ptr<Registry::ThreadEntry>> thread_entries;
-  thread_entries.emplace_back(
+  get_thread_entries().emplace_back(
       new Registry::ThreadEntry{registry_});  // NOLINT(*-use-emplace, *-owning-memory)
   {
     const std::scoped_lock lock(registry_->mutex);

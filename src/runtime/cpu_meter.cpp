@@ -11,6 +11,7 @@
 
 #include "os/kernel_file.hpp"
 #include "os/system.hpp"
+#include "processes/worker_pids.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -36,19 +37,26 @@ std::vector<pid_t> sample_threads() {
 ResourceUsage CpuMeter::read_usage() {
   std::map<pid_t, ThreadTimes> times;
   ThreadTimes increase;
-  for (const pid_t id : sample_threads()) {
+  const auto measure_thread = [&](pid_t id, std::string_view directory) {
     Duration::rep running_ns = 0;
     Duration::rep runnable_ns = 0;
-    if (open_kernel_file(fmt::format("/proc/self/task/{}/schedstat", id)) >> running_ns >> runnable_ns) {
+    if (open_kernel_file(fmt::format("{}/{}/schedstat", directory, id)) >> running_ns >> runnable_ns) {
       times[id] = {.running = Duration(running_ns), .runnable = Duration(runnable_ns)};
       if (const auto last = last_times_.find(id); last != last_times_.end()) {
         increase += times[id] - last->second;
       }
     }
+  };
+  for (const pid_t pid : list_worker_pids()) {
+    measure_thread(pid, "/proc");
+  }
+  const Duration worker_process_time = increase.running;
+  for (const pid_t id : sample_threads()) {
+    measure_thread(id, "/proc/self/task");
   }
   // Threads that wait behind each other are not slow: a process gets at least the share that it uses of its
   // CPUs.
-  if (const double utilization = measure_utilization();
+  if (const double utilization = measure_utilization(worker_process_time);
       to_seconds(increase.running) < utilization * to_seconds(increase.get_demand())) {
     increase.runnable = from_seconds(to_seconds(increase.running) * (1 - utilization) / utilization);
   }
@@ -58,10 +66,11 @@ ResourceUsage CpuMeter::read_usage() {
   return usage_;
 }
 
-double CpuMeter::measure_utilization() {
+double CpuMeter::measure_utilization(Duration worker_process_time) {
   const Time now = get_monotonic_time();
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-  const double used_seconds = cpu_seconds - std::exchange(last_cpu_seconds_, cpu_seconds);
+  const double used_seconds =
+      to_seconds(worker_process_time) + cpu_seconds - std::exchange(last_cpu_seconds_, cpu_seconds);
   const double capacity_seconds =
       to_seconds(now - std::exchange(last_read_time_, now)) * static_cast<double>(get_allowed_cpus().size());
   return used_seconds < capacity_seconds ? used_seconds / capacity_seconds : 1;

@@ -9,7 +9,7 @@
 
 namespace lifeline::detail {
 
-/// Measures how much of the CPU time that this process asks for it gets. Only the network thread may call it.
+/// Measures how much of the CPU time that this node asks for it gets. Only the network thread may call it.
 class CpuMeter {
  public:
   /// Returns the thread times, which stay zero on a kernel without scheduler statistics.
@@ -19,8 +19,8 @@ class CpuMeter {
   void start_load(Duration duration);
 
  private:
-  /// Returns the share of its allowed CPUs that the whole process has used since the previous call.
-  double measure_utilization();
+  /// Returns the share of its allowed CPUs that the node has used since the previous call.
+  double measure_utilization(Duration worker_process_time);
 
   Time last_read_time_{};
   double last_cpu_seconds_ = 0;

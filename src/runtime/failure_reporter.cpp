@@ -158,13 +158,17 @@ void FailureReporter::report_exception(TaskFailure failure) {
       context_->get_workers().record_abandoned_task();
       return;
     }
+    std::string message = failure.cause;
     if (failure.bag) {
-      context_->get_log().write_diagnostic(fmt::format("a task threw on this node{}{}",
-                                                       failure.format_details(),
-                                                       save_failure(failure, get_membership())));
+      const std::string details = failure.format_details() + save_failure(failure, get_membership());
+      if (message.starts_with(task_crashed_prefix)) {
+        message += details;
+      } else {
+        context_->get_log().write_diagnostic("a task threw on this node" + details);
+      }
     }
     const std::scoped_lock message_lock(mutex_);
-    exception_message_ = failure.cause;
+    exception_message_ = std::move(message);
     send_notification();
   });
 }

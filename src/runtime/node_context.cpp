@@ -10,6 +10,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/delayed_worker_access.hpp"
 
@@ -29,7 +30,9 @@ void prepare_worker_thread(std::uint32_t worker_count) {
 }  // namespace
 
 NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
-    : program_(std::move(program)),
+    : process_program_(needs_worker_processes(*program) ? make_process_program(program, settings.worker_count)
+                                                        : nullptr),
+      program_(process_program_ ? process_program_ : std::move(program)),
       settings_(std::move(settings)),
       directory_(settings_.job_directory, settings_.is_job_directory_temporary),
       fingerprints_{.program = get_program_fingerprint(),
@@ -51,14 +54,28 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                     },
                 .get_release_time = get_release_time,
                 .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },
-                .get_resident_bytes = get_resident_bytes}) {}
+                .get_resident_bytes = get_resident_bytes,
+                .process_signals = process_program_ ? process_program_->get_signals() : nullptr}) {}
+
+void NodeContext::end_worker_processes() {
+  if (process_program_) {
+    workers_.stop();  // So that the losses are not taken for crashes.
+    process_program_->end_processes();
+  }
+}
 
 WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
   return {.wake_network_thread = send_notification,
           .on_first_task = [this] { log_event("first_task"); },
           .on_all_workers_busy = [this] { log_event("all_workers_busy"); },
           .on_task_exception =
-              [this](TaskFailure failure) { failure_reporter_.report_exception(std::move(failure)); }};
+              [this](TaskFailure failure) { failure_reporter_.report_exception(std::move(failure)); },
+          .on_process_lost =
+              [this](const std::string& cause) {
+                log_event("worker_crashed", cause);
+                log_.write_diagnostic("a worker process has ended with " + cause);
+              },
+          .request_checkpoint = [this] { object_gateway_->request_checkpoint(); }};
 }
 
 void NodeContext::bind_to_job(const JobDefinition& job) {

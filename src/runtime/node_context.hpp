@@ -20,6 +20,8 @@
 
 namespace lifeline::detail {
 
+class ProcessProgram;
+
 /// The parts of a node process that outlive its runs. Its destructor waits for blocked writes, and requires
 /// that no user code runs. See launcher/node_command.hpp.
 class NodeContext {
@@ -42,6 +44,9 @@ class NodeContext {
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
   BackgroundThread& get_client_log_thread() { return client_log_thread_; }
   BackgroundThread& get_lock_thread() { return lock_thread_; }
+
+  /// Ends those of a search that is not thread-safe, also inside a task.
+  void end_worker_processes();
 
   /// Makes a node that was given no problem refuse to join any other than this one.
   void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
@@ -68,6 +73,7 @@ class NodeContext {
  private:
   WorkerPoolCallbacks make_worker_callbacks();
 
+  std::shared_ptr<ProcessProgram> process_program_;  ///< Null if the search is thread-safe.
   std::shared_ptr<Program> program_;
   NodeSettings settings_;
   JobDirectory directory_;

@@ -13,6 +13,7 @@
 #include "storage/path_json.hpp"
 #include "storage/statistics_json.hpp"
 #include "wire/hash.hpp"
+#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -243,7 +244,8 @@ ExitCode report_result(const ResultDocument& document, bool is_json) {
 }
 
 std::string describe_task_exception(std::string_view message) {
-  if (message.starts_with(changed_file_prefix)) {  // The worker's own check has thrown.
+  // The runtime has thrown these.
+  if (message.starts_with(changed_file_prefix) || message.starts_with(task_crashed_prefix)) {
     return std::string(message);
   }
   return fmt::format("a task threw an exception: {}", message);

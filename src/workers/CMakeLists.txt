@@ -2,6 +2,7 @@ lifeline_add_layer(workers
   SOURCES
     chunk_pool.cpp
     cpu_handover.cpp
+    crash_history.cpp
     progress_queue.cpp
     result_buffer.cpp
     result_compactor.cpp

@@ -25,10 +25,11 @@ PauseCause find_pause_cause(const ChunkPool& pool) {
 
 }  // namespace
 
-Scheduler::Scheduler(std::uint32_t worker_count, Time start_time)
+Scheduler::Scheduler(std::uint32_t worker_count, Time start_time,
+                     std::shared_ptr<SharedSignals> process_signals)
     : worker_count_(worker_count),
-      threads_(worker_count),
-      requests_(worker_count, threads_.get_capacity()),
+      threads_(worker_count, process_signals != nullptr),
+      requests_(worker_count, threads_.get_capacity(), std::move(process_signals)),
       chunk_pool_(worker_count),
       permits_(worker_count, start_time),
       thread_records_(worker_count, {.expects_chunk = true}) {
@@ -84,14 +85,14 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
   has_begun_phase_ = false;
-  requests_.task_signals_.is_halted.store(false, relaxed);
+  requests_.signals_->task_signals.is_halted.store(false, relaxed);
   invalidate_bags();
 }
 
 void Scheduler::begin_phase(const Phase& phase) {
   phase_ = std::make_shared<const Phase>(
       Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
-  requests_.task_signals_.execution_number.store(phase_->execution_number, relaxed);
+  requests_.signals_->task_signals.execution_number.store(phase_->execution_number, relaxed);
   chunk_pool_.begin_phase();
   update_backlog();
   has_begun_phase_ = true;
@@ -130,7 +131,7 @@ void Scheduler::update_backlog() {
 }
 
 void Scheduler::stop() {
-  requests_.task_signals_.is_halted.store(true, relaxed);
+  requests_.signals_->task_signals.is_halted.store(true, relaxed);
   request_publication();
 }
 
@@ -154,7 +155,7 @@ WorkerLoad Scheduler::get_load() const {
 }
 
 void Scheduler::shut_down() {
-  requests_.task_signals_.is_halted.store(true, relaxed);
+  requests_.signals_->task_signals.is_halted.store(true, relaxed);
   invalidate_bags();
 }
 
@@ -183,7 +184,7 @@ bool Scheduler::publish(std::uint32_t thread_index, Publication publication, Nex
 bool Scheduler::fail_assignment(std::uint32_t thread_index) {
   const bool is_current = !requests_.is_stale(thread_index);
   if (is_current) {
-    requests_.task_signals_.is_halted.store(true, relaxed);
+    requests_.signals_->task_signals.is_halted.store(true, relaxed);
     requests_.raise_signal();
   }
   clear_publication_request(thread_index);
@@ -277,7 +278,7 @@ void Scheduler::update_demand() {
                               : get_reserve_count(worker_count_, task_duration_, chunk_pool_.is_ordered());
   const std::uint32_t consumer_count = count_usable_permits() + thief_worker_count_ + reserve_count;
   const std::uint32_t demand = consumer_count - std::min(consumer_count, chunk_pool_.get_available_count());
-  store_if_changed(requests_.task_signals_.has_demand, demand > reserve_count);
+  store_if_changed(requests_.signals_->task_signals.has_demand, demand > reserve_count);
   const bool had_demand = requests_.has_demand();
   if (demand == 0 && !had_demand) {
     return;

@@ -53,7 +53,9 @@ class Scheduler {
  public:
   using Time = WorkerClock::time_point;
 
-  Scheduler(std::uint32_t worker_count, Time start_time);
+  /// See WorkerPoolOptions.
+  Scheduler(std::uint32_t worker_count, Time start_time,
+            std::shared_ptr<SharedSignals> process_signals = nullptr);
 
   /// These two need no lock.
   [[nodiscard]] WorkerRequests& get_requests() { return requests_; }

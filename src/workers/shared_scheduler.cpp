@@ -66,7 +66,7 @@ bool SharedScheduler::Transaction::should_wake_network_thread() const {
 }
 
 SharedScheduler::SharedScheduler(const WorkerPoolOptions& options)
-    : scheduler_(options.worker_count, options.process_start_time),
+    : scheduler_(options.worker_count, options.process_start_time, options.process_signals),
       spin_policy_(options.worker_count),
       mailboxes_(scheduler_.get_threads().get_capacity()),
       callbacks_(options.callbacks) {}
@@ -76,6 +76,7 @@ void SharedScheduler::reset(std::uint64_t chunk_origin) {
   if (result_buffer_) {  // Freeing a large one takes long.
     std::thread([buffer = std::move(result_buffer_)] {}).detach();
   }
+  has_abandoned_assignment_ = false;
   transaction->reset(chunk_origin);
 }
 
@@ -197,6 +198,17 @@ void SharedScheduler::report_exception(std::uint32_t thread_index, TaskFailure f
   if (is_current) {
     invoke_callback(&WorkerPoolCallbacks::on_task_exception, std::move(failure));
   }
+}
+
+void SharedScheduler::report_lost_process(const ProcessLost& lost) {
+  invoke_callback(&WorkerPoolCallbacks::on_process_lost, lost.get_end().cause);
+}
+
+void SharedScheduler::abandon_assignment(std::uint32_t thread_index) {
+  if (const Transaction transaction(*this); transaction->fail_assignment(thread_index)) {
+    has_abandoned_assignment_ = true;
+  }
+  invoke_callback(&WorkerPoolCallbacks::request_checkpoint);
 }
 
 void SharedScheduler::begin_blocking(std::uint32_t thread_index, WorkerClock::time_point min_release_time) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "workers/crash_history.hpp"
 #include "workers/result_buffer.hpp"
 #include "workers/scheduler.hpp"
 #include "workers/thread_mailbox.hpp"
@@ -69,6 +71,10 @@ class SharedScheduler final {
 
   [[nodiscard]] WorkerRequests& get_requests() { return scheduler_.get_requests(); }
   [[nodiscard]] std::uint32_t get_worker_count() const { return scheduler_.get_worker_count(); }
+  [[nodiscard]] CrashHistory& get_crash_history() { return crash_history_; }
+
+  /// Whether abandon_assignment() has halted the workers since reset().
+  [[nodiscard]] bool has_abandoned_assignment() const { return has_abandoned_assignment_; }
 
   // For the network thread. Workers describes these.
   void reset(std::uint64_t chunk_origin);
@@ -104,6 +110,11 @@ class SharedScheduler final {
   /// See Scheduler::fail_assignment.
   void report_exception(std::uint32_t thread_index, TaskFailure failure);
 
+  void report_lost_process(const ProcessLost& lost);
+
+  /// Like report_exception(), but leads to a rollback, and not to the end of the job.
+  void abandon_assignment(std::uint32_t thread_index);
+
   /// See RunPermits::begin_blocking.
   void begin_blocking(std::uint32_t thread_index, WorkerClock::time_point min_release_time);
 
@@ -137,6 +148,9 @@ class SharedScheduler final {
   std::condition_variable shutdown_progress_;
   bool is_monitor_waiting_ = false;
   std::condition_variable monitor_wakeup_;
+
+  CrashHistory crash_history_;
+  std::atomic<bool> has_abandoned_assignment_ = false;
 
   std::mutex callback_mutex_;
   WorkerPoolCallbacks callbacks_;

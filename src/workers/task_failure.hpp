@@ -3,10 +3,14 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "os/crash_handler.hpp"
 
 namespace lifeline::detail {
+
+/// Starts the error of a job whose user code keeps crashing.
+inline constexpr std::string_view task_crashed_prefix = "task_crashed: ";
 
 /// A bag from which the failure can be repeated.
 struct SavedBag {

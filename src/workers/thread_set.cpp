@@ -9,16 +9,20 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::uint32_t max_spare_count_per_worker = 15;
+constexpr std::uint32_t max_spare_process_count_per_worker = 3;
 constexpr std::uint32_t max_spare_count = 320;
 constexpr std::size_t min_ended_batch_size = 4;
 constexpr auto retry_interval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-ThreadSet::ThreadSet(std::uint32_t worker_count)
+ThreadSet::ThreadSet(std::uint32_t worker_count, bool has_processes)
     : worker_count_(worker_count),
       thread_count_(worker_count),
-      states_(worker_count + std::min(max_spare_count_per_worker * worker_count, max_spare_count),
+      states_(worker_count +
+                  std::min((has_processes ? max_spare_process_count_per_worker : max_spare_count_per_worker) *
+                               worker_count,
+                           max_spare_count),
               State::unused) {
   for (std::uint32_t index = worker_count; index > 0; --index) {
     states_[index - 1] = State::starting;

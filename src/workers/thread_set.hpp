@@ -19,8 +19,8 @@ struct SpareSlot {
 /// to run or to end, and a new thread gets the lowest unused index.
 class ThreadSet {
  public:
-  /// Starts with one idle thread per worker.
-  explicit ThreadSet(std::uint32_t worker_count);
+  /// Starts with one idle thread per worker. Fewer spare threads can start if each needs a process.
+  explicit ThreadSet(std::uint32_t worker_count, bool has_processes = false);
 
   /// Bounds every thread index.
   [[nodiscard]] std::uint32_t get_capacity() const { return static_cast<std::uint32_t>(states_.size()); }

@@ -40,11 +40,12 @@ std::uint64_t& get_pause_account(WorkStatistics& statistics, PauseCause cause) {
 }  // namespace
 
 Worker::Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
-               std::shared_ptr<const Program> program)
+               std::shared_ptr<const Program> program, const BatchLimits& batch_limits)
     : index_(index),
       scheduler_(std::move(scheduler)),
       requests_(&scheduler_->get_requests()),
-      program_(std::move(program)) {}
+      program_(std::move(program)),
+      pacing_(batch_limits) {}
 
 void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   const UserCodeScope scope(origin_);
@@ -52,19 +53,16 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   if (service_) {
     service_->set_wait_listener(*this);
   }
-  while (const auto assignment = scheduler_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
+  while (auto assignment = scheduler_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
     if (assignment->job) {
       assignment->job();
       scheduler_->publish(index_, {}, NextStep::wait_for_chunk, 0);
       continue;
     }
     inspection_lock_.lock();
-    try {
-      run_assignment(*assignment);
-    } catch (...) {
-      fail_assignment(describe_current_exception());
-    }
+    run_assignment(std::move(*assignment));
     origin_ = {};
+    merged_chunks_.clear();
     inspection_lock_.unlock();
   }
   phase_.reset();
@@ -145,11 +143,30 @@ std::optional<Bytes> Worker::take_completed_updates() {
   }
 }
 
-void Worker::run_assignment(const Assignment& assignment) {
+void Worker::run_assignment(Assignment assignment) {
+  while (true) {
+    try {
+      start_chunk(assignment);
+      return run_bag();
+    } catch (const ProcessLost& lost) {
+      if (!recover_from_loss(lost)) {
+        return;
+      }
+      assignment.chunk = origin_.chunk;
+      assignment.grant_time = WorkerClock::now();
+    } catch (...) {
+      return fail_assignment(describe_current_exception());
+    }
+  }
+}
+
+void Worker::start_chunk(const Assignment& assignment) {
   const WorkerClock::duration idle_duration = advance_time();
   origin_ = {.phase = assignment.phase.get(), .chunk = assignment.chunk};
   if (phase_ != assignment.phase) {
     statistics_ = {};
+    phase_.reset();
+    bag_.reset();  // Its process can serve the next one.
     if (service_) {
       service_->begin_phase(*assignment.phase);
     }
@@ -163,12 +180,17 @@ void Worker::run_assignment(const Assignment& assignment) {
     service_->set_cache_epoch(assignment.cache_epoch);
   }
   is_isolated_ = false;
+  retry_plan_ = scheduler_->get_crash_history().find_retry_plan(origin_);
+  has_crashed_chunk_ = retry_plan_.task_count > 0;
+  bag_->set_cache_epoch(assignment.cache_epoch);
+  for (const SharedBytes& chunk : merged_chunks_) {  // After the loss of a process.
+    bag_->load_chunk(chunk.get_view());
+  }
   bag_->load_chunk(assignment.chunk.get_view());
   statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
   pacing_.begin_slice(time_);
   pacing_.begin_piece(time_);
   pacing_.record_handover(time_ - assignment.grant_time);
-  run_bag();
 }
 
 void Worker::run_bag() {
@@ -188,20 +210,23 @@ void Worker::run_bag() {
       return;
     }
     // At the end of a time slice, the worker exchanges its bag for the earliest chunk of the pool.
-    if (requests_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_) &&
-                                   bag_->get_order_request() != OrderRequest::keep_tasks)) {
+    if (requests_->is_halted() ||
+        (bag_->is_ordered() && pacing_.has_slice_ended(time_) && !is_retry_pending() &&
+         bag_->get_order_request() != OrderRequest::keep_tasks)) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::wait_for_chunk);
       return;
     }
-    if (requests_->claim_surplus()) {
+    if (!is_retry_pending() && requests_->claim_surplus()) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::park);
       return;
     }
     requests_->record_batch_start(index_, time_);
     report_bag_size();
-    serve_requests();
+    if (!is_retry_pending()) {
+      serve_requests();
+    }
     if (const PauseCause cause = requests_->get_pause_cause(); cause != PauseCause::none) {
       std::this_thread::sleep_for(pause_poll_interval);
       get_pause_account(statistics_, cause) += count_nanoseconds(advance_time());
@@ -232,10 +257,11 @@ void Worker::merge_available_chunks() {
 }
 
 void Worker::load_earlier_chunk() {
-  if (bag_->get_order_request() != OrderRequest::load_chunk) {
+  if (bag_->get_order_request() != OrderRequest::load_chunk || is_retry_pending()) {
     return;
   }
   if (std::optional<SharedBytes> chunk = scheduler_->begin_transaction()->take_earliest_chunk(index_)) {
+    merged_chunks_.push_back(origin_.chunk);
     origin_ = {.phase = origin_.phase, .chunk = std::move(*chunk)};
     bag_->load_chunk(origin_.chunk.get_view());
   }
@@ -247,12 +273,52 @@ void Worker::fail_assignment(std::string message) {
   }
   TaskFailure failure = make_task_failure(std::move(message), &origin_);
   add_running_task(failure, &origin_);
+  discard_bag();
+  scheduler_->report_exception(index_, std::move(failure));
+}
+
+/// R270: the pool still has the worker's last publication, and nothing of its later tasks. Their updates of
+/// objects are provisional until the end of the term, so those need a rollback.
+bool Worker::recover_from_loss(const ProcessLost& lost) {
+  discard_bag();
+  if (!requests_->is_stale(index_) && !requests_->is_halted()) {
+    scheduler_->report_lost_process(lost);
+    const CrashCounter counter = scheduler_->get_crash_history().add_crash(origin_, lost.get_end());
+    if (counter.has_reached_limit()) {
+      scheduler_->report_exception(index_, describe_crashing_task(lost.get_end(), counter));
+      return false;
+    }
+    if (!lost.has_changed_objects()) {
+      return true;
+    }
+  }
+  scheduler_->abandon_assignment(index_);
+  return false;
+}
+
+TaskFailure Worker::describe_crashing_task(const ProcessEnd& end, const CrashCounter& counter) {
+  TaskFailure failure = make_task_failure(counter.format_error("a task", end), &origin_);
+  failure.bag.value().max_task_count = 1;
+  failure.backtrace = end.backtrace;
+  try {
+    const std::unique_ptr<WorkerBag> bag = program_->make_bag(*origin_.phase, nullptr);
+    bag->load_chunk(origin_.chunk.get_view());
+    failure.task_json = bag->is_empty() ? "" : bag->describe_next_task();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the crash may be in these calls.
+  }
+  return failure;
+}
+
+void Worker::discard_bag() {
+  if (!inspection_lock_) {
+    inspection_lock_.lock();
+  }
   batch_state_ = BatchState::uninspectable;
   inspection_error_ = nullptr;
+  origin_.running_bag = nullptr;
   phase_.reset();
   released_bags_.clear();
   requests_->release_shares(std::exchange(claimed_share_count_, 0));
-  scheduler_->report_exception(index_, std::move(failure));
 }
 
 void Worker::report_bag_size() {
@@ -283,8 +349,8 @@ void Worker::serve_requests() {
   if (should_isolate) {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
-  } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
-             must_publish_records() ||
+  } else if (is_isolated_ || has_crashed_chunk_ || retry_plan_.task_count > 0 || !released_bags_.empty() ||
+             bag_->get_solution_size() >= solution_block_size || must_publish_records() ||
              pacing_.is_publication_due(time_, requests_->has_publication_request(index_) ||
                                                    has_confirmations() ||
                                                    bag_->get_order_request() == OrderRequest::publish_tasks ||
@@ -303,14 +369,19 @@ bool Worker::must_publish_records() const {
   return size >= max_private_record_size || (size > 0 && requests_->has_demand() && pacing_.may_share(time_));
 }
 
-void Worker::run_batch(std::uint32_t signal) {
+std::uint64_t Worker::get_task_limit() const {
   std::optional<WorkerClock::duration> share_wait;
   if (requests_->has_demand()) {
     share_wait = get_split_time() - time_;
   }
+  const std::uint64_t task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait);
+  return retry_plan_.task_count > 0 ? std::min(task_limit, retry_plan_.batch_size) : task_limit;
+}
+
+void Worker::run_batch(std::uint32_t signal) {
   const YieldCondition condition{.signal = &requests_->get_signal(),
                                  .expected_signal = signal,
-                                 .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait),
+                                 .task_limit = get_task_limit(),
                                  .inspection_mutex = &inspection_mutex_,
                                  .task_signals = &requests_->get_task_signals(),
                                  .execution_number = phase_->execution_number};
@@ -337,6 +408,7 @@ void Worker::run_batch(std::uint32_t signal) {
     statistics_.task_count -= published_task_count_;
     is_isolated_ = true;
   }
+  retry_plan_.task_count -= std::min(retry_plan_.task_count, std::max<std::uint64_t>(task_count, 1));
 }
 
 Publication Worker::start_publication() {
@@ -379,7 +451,7 @@ void Worker::publish_bag(NextStep next_step) {
                                  is_merge_slow || compactor_.is_sample_due(time_));
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
-    publication.deferred_updates = service_->take_deferred_updates();
+    publication.deferred_updates = bag_->take_deferred_updates() + service_->take_deferred_updates();
     const std::uint64_t wait_ns = std::min(service_->take_wait_ns(), statistics.busy_worker_ns);
     statistics.object_wait_worker_ns += wait_ns;
     statistics.busy_worker_ns -= wait_ns;
@@ -392,6 +464,10 @@ void Worker::publish_bag(NextStep next_step) {
   if (receipt && compactor_.confirm_publication(receipt->collection_count) && is_merge_slow) {
     requests_->record_slow_merge(time_, merge_duration);
   }
+  if (std::exchange(has_crashed_chunk_, false) && origin_.max_task_count > 0) {
+    scheduler_->get_crash_history().remove_chunk(origin_);
+  }
+  merged_chunks_.clear();
   if (held_chunk) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};
   }

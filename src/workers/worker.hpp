@@ -17,7 +17,7 @@ namespace lifeline::detail {
 class Worker final : private WaitListener {
  public:
   Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
-         std::shared_ptr<const Program> program);
+         std::shared_ptr<const Program> program, const BatchLimits& batch_limits);
 
   /// Returns once the scheduler has shut down, or no longer needs this thread. In the second case another
   /// thread may call it again. `service` may be null.
@@ -37,16 +37,26 @@ class Worker final : private WaitListener {
   void end_batch() override { requests_->raise_signal(); }
 
   /// Each of these ends with the worker idle.
-  void run_assignment(const Assignment& assignment);
+  void run_assignment(Assignment assignment);
+  void start_chunk(const Assignment& assignment);
   void run_bag();
+  void fail_assignment(std::string message);
+
+  /// Returns true if the held chunk is to run again in a new process. Otherwise the worker is idle.
+  bool recover_from_loss(const ProcessLost& lost);
+  [[nodiscard]] TaskFailure describe_crashing_task(const ProcessEnd& end, const CrashCounter& counter);
+  void discard_bag();
   void merge_available_chunks();
   void load_earlier_chunk();
-  void fail_assignment(std::string message);
 
   /// Serves the requests that are pending before a batch.
   void report_bag_size();
   void serve_requests();
   [[nodiscard]] WorkerClock::time_point get_split_time() const;
+  [[nodiscard]] std::uint64_t get_task_limit() const;
+  /// Nothing divides a chunk that has had a crash before its first batch, so a further crash has the same
+  /// origin.
+  [[nodiscard]] bool is_retry_pending() const { return has_crashed_chunk_ && origin_.max_task_count == 0; }
   [[nodiscard]] bool must_publish_records() const;
   [[nodiscard]] bool has_confirmations() const { return service_ && service_->has_confirmations(); }
   void run_batch(std::uint32_t signal);
@@ -73,11 +83,14 @@ class Worker final : private WaitListener {
   std::unique_ptr<WorkerService> service_;
   std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.
   std::unique_ptr<WorkerBag> bag_;
-  TaskOrigin origin_;  ///< Only the worker's thread writes it.
+  TaskOrigin origin_;                       ///< Only the worker's thread writes it.
+  std::vector<SharedBytes> merged_chunks_;  ///< Those that it holds besides that of `origin_`.
   std::vector<EncodedBag> released_bags_;
   std::uint32_t claimed_share_count_ = 0;
   bool is_isolated_ = false;
-  WorkStatistics statistics_;  ///< Since the last publication.
+  RetryPlan retry_plan_;
+  bool has_crashed_chunk_ = false;  ///< CrashHistory has the chunk of `origin_`.
+  WorkStatistics statistics_;       ///< Since the last publication.
   WorkerClock::time_point time_;
   WorkerClock::time_point next_size_report_time_;
   WorkerPacing pacing_;

@@ -11,6 +11,21 @@
 
 namespace lifeline::detail {
 
+struct BatchLimits {
+  WorkerClock::duration duration;
+  /// While there is demand for chunks, the duration grows between these with each split that fails.
+  WorkerClock::duration min_poll_interval;
+  WorkerClock::duration max_poll_interval;
+  std::uint64_t
+      growth_factor;  ///< Of the task count, since a few short tasks say little about the next ones.
+};
+
+inline constexpr BatchLimits thread_batch_limits{std::chrono::microseconds(200), std::chrono::microseconds(1),
+                                                 std::chrono::microseconds(8), 4};
+/// Each batch of a worker process costs a round trip (journal/worker-processes.md).
+inline constexpr BatchLimits process_batch_limits{std::chrono::milliseconds(4), std::chrono::microseconds(50),
+                                                  std::chrono::milliseconds(1), 32};
+
 /// Decides, from measured durations, how many tasks a worker runs between two looks at the clock and how
 /// often it publishes. journal/worker-pool.md has the measurements behind the constants.
 class WorkerPacing {
@@ -18,9 +33,12 @@ class WorkerPacing {
   using Duration = WorkerClock::duration;
   using Time = WorkerClock::time_point;
 
+  explicit WorkerPacing(const BatchLimits& limits = thread_batch_limits) : limits_(limits) {}
+
   /// The number of tasks in the next batch. It ends soon after `share_wait`, if there is demand for chunks.
   [[nodiscard]] std::uint64_t get_task_limit(std::optional<Duration> share_wait) const {
-    const Duration duration = std::clamp(share_wait.value_or(batch_duration), poll_interval_, batch_duration);
+    const Duration duration =
+        std::clamp(share_wait.value_or(limits_.duration), poll_interval_, limits_.duration);
     const auto task_count = static_cast<std::uint64_t>(static_cast<double>(duration.count()) / task_ns_);
     return std::clamp<std::uint64_t>(task_count, 1, max_task_limit_);
   }
@@ -29,8 +47,10 @@ class WorkerPacing {
   void record_batch(std::uint64_t task_count, Duration duration, Duration released_duration) {
     task_count = std::max<std::uint64_t>(task_count, 1);
     task_ns_ = std::max(static_cast<double>(duration.count()) / static_cast<double>(task_count), 0.1);
-    max_task_limit_ = 4 * task_count;  // A few short tasks say little about the next ones.
-    if (const Duration run_duration = duration - released_duration; run_duration >= long_task_duration) {
+    max_task_limit_ = limits_.growth_factor * task_count;
+    // Many tasks show a long one among them only by far exceeding the duration of a batch.
+    const Duration long_batch_duration = task_count == 1 ? long_task_duration : 25 * limits_.duration;
+    if (const Duration run_duration = duration - released_duration; run_duration >= long_batch_duration) {
       isolation_credit_ = std::min(isolation_credit_ + (run_duration / 200), max_isolation_credit);
     }
   }
@@ -93,7 +113,7 @@ class WorkerPacing {
     previous_cost_ = cost;
     next_share_time_ = now + std::max(std::min(4 * typical_cost_, max_share_interval), large_result_cost);
     next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost_);
-    poll_interval_ = min_poll_interval;
+    poll_interval_ = limits_.min_poll_interval;
   }
 
   void begin_phase(Time now) { phase_start_time_ = now; }
@@ -108,7 +128,7 @@ class WorkerPacing {
 
   [[nodiscard]] bool has_slice_ended(Time now) const { return now >= slice_end_time_; }
 
-  void record_failed_split() { poll_interval_ = std::min(2 * poll_interval_, max_poll_interval); }
+  void record_failed_split() { poll_interval_ = std::min(2 * poll_interval_, limits_.max_poll_interval); }
 
   /// How long sharing inside the node may take before an idle worker makes the node ask for remote work.
   [[nodiscard]] Duration get_starvation_timeout() const {
@@ -117,9 +137,6 @@ class WorkerPacing {
   }
 
  private:
-  static constexpr Duration batch_duration = std::chrono::microseconds(200);
-  static constexpr Duration min_poll_interval = std::chrono::microseconds(1);
-  static constexpr Duration max_poll_interval = std::chrono::microseconds(8);
   static constexpr Duration max_share_interval = std::chrono::milliseconds(1);
   static constexpr Duration long_task_duration = std::chrono::milliseconds(5);
   static constexpr Duration max_isolation_credit = std::chrono::milliseconds(50);
@@ -129,9 +146,10 @@ class WorkerPacing {
   static constexpr Duration min_starvation_timeout = std::chrono::microseconds(50);
   static constexpr Duration max_starvation_timeout = std::chrono::milliseconds(1);
 
+  BatchLimits limits_;
   double task_ns_ = 1000;
   std::uint64_t max_task_limit_ = 1;
-  Duration poll_interval_ = min_poll_interval;
+  Duration poll_interval_ = limits_.min_poll_interval;
   Duration isolation_credit_ = std::chrono::milliseconds(1);
   Duration previous_cost_{};
   Duration typical_cost_{};

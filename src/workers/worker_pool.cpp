@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "os/reclaim_delay.hpp"
+#include "os/system.hpp"
 #include "workers/worker_threads.hpp"
 
 namespace lifeline::detail {
@@ -11,6 +12,10 @@ namespace {
 
 /// While progress is held, it is collected this often, since its delay starts with the collection.
 constexpr Duration collection_interval = reclaim_delay / 10;
+
+/// After the loss of a worker process, a checkpoint gets this long before the rollback. The chunk of the
+/// crash is then run again unchanged, so CrashHistory recognizes it.
+constexpr Duration checkpoint_timeout = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -34,6 +39,7 @@ void WorkerPool::reset(std::uint64_t chunk_origin) {
   scheduler_->reset(chunk_origin);
   begin_execution();  // After the reset, so that a worker which reads the new time finds its old bag stale.
   has_abandoned_task_ = false;
+  rollback_time_ = never;
   queue_ = {};
   held_records_.clear();
   has_withdrawal_ = false;
@@ -98,8 +104,12 @@ std::uint64_t WorkerPool::get_latest_priority() const {
 }
 
 Progress WorkerPool::collect_progress() {
+  const bool has_abandoned_assignment = scheduler_->has_abandoned_assignment();
   if (!std::exchange(has_withdrawal_, false)) {
     queue_progress();
+  }
+  if (has_abandoned_assignment && queue_.get_next_release_time() == never) {
+    rollback_time_ = std::min(rollback_time_, get_monotonic_time() + checkpoint_timeout);
   }
   return queue_.take_progress();
 }
@@ -171,13 +181,18 @@ Time WorkerPool::poll(Time now) {
       queue_progress();
     }
   }
+  if (now >= rollback_time_) {
+    rollback_time_ = never;
+    has_abandoned_task_ = true;
+    return now;
+  }
   if (release_progress()) {
     return now;
   }
   const Time release_time = queue_.get_next_release_time();
   return release_time == never || is_discarded(release_time, get_execution_start_time())
-             ? never
-             : std::min(release_time, next_collection_time_);
+             ? rollback_time_
+             : std::min({release_time, next_collection_time_, rollback_time_});
 }
 
 void WorkerPool::queue_progress() {

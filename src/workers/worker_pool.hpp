@@ -15,6 +15,8 @@
 
 namespace lifeline::detail {
 
+struct SharedSignals;
+
 /// Called on any thread, one at a time, and never after ~WorkerPool has returned. They must not block or
 /// call the pool. Any of them may be empty.
 struct WorkerPoolCallbacks {
@@ -23,6 +25,8 @@ struct WorkerPoolCallbacks {
   std::function<void()> on_all_workers_busy;  ///< Every worker has had work. Called once after each reset().
   /// User code threw an exception. The pool starts no further task until reset().
   std::function<void(TaskFailure)> on_task_exception;
+  std::function<void(std::string cause)> on_process_lost;
+  std::function<void()> request_checkpoint;
 };
 
 struct WorkerPoolOptions {
@@ -38,6 +42,8 @@ struct WorkerPoolOptions {
   std::function<void()> prepare_thread;
   /// Returns the memory use of the process, which limits the spare threads if this is set.
   std::function<std::int64_t()> get_resident_bytes;
+  /// Set if the program's bags are in worker processes, which have mapped it.
+  std::shared_ptr<SharedSignals> process_signals;
 };
 
 class SharedScheduler;
@@ -114,6 +120,7 @@ class WorkerPool final : public Workers {
   std::deque<std::pair<RecordBlocks, Time>> held_records_;
   bool has_withdrawal_ = false;  ///< Since the last collect_progress(), which then need not collect again.
   Time next_collection_time_{};
+  Time rollback_time_ = never;  ///< For an assignment that was abandoned with its process.
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> has_abandoned_task_ = false;  ///< Since reset().
   std::shared_ptr<SharedScheduler> scheduler_;

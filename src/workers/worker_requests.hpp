@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "lifeline/detail/task_signals.hpp"
@@ -21,18 +22,28 @@ void store_if_changed(std::atomic<T>& target, T value) {
   }
 }
 
+/// What a bag and its tasks poll. It holds no pointer, so worker processes can map it.
+struct SharedSignals {
+  /// Busy workers read this cache line between tasks, so it is written only for a new request.
+  alignas(cache_line_size) std::atomic<std::uint32_t> signal = 0;
+  alignas(cache_line_size) TaskSignals task_signals;
+};
+
 /// What the Scheduler asks of busy threads, which poll it between batches without a lock.
 ///
 /// Every access but that to the signal is relaxed: the signal orders the requests, and the scheduler's mutex
 /// decides what a publication changes.
 class WorkerRequests {
  public:
-  WorkerRequests(std::uint32_t worker_count, std::uint32_t thread_capacity)
-      : worker_count_(worker_count), threads_(thread_capacity) {}
+  WorkerRequests(std::uint32_t worker_count, std::uint32_t thread_capacity,
+                 std::shared_ptr<SharedSignals> signals = nullptr)
+      : signals_(signals ? std::move(signals) : std::make_shared<SharedSignals>()),
+        worker_count_(worker_count),
+        threads_(thread_capacity) {}
 
   /// Changes after every new request. A worker loads it before the requests, so it misses none.
-  [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signal_; }
-  void raise_signal() { signal_.fetch_add(1, std::memory_order_release); }
+  [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signals_->signal; }
+  void raise_signal() { signals_->signal.fetch_add(1, std::memory_order_release); }
 
   /// True if the thread's bag predates the last reset.
   [[nodiscard]] bool is_stale(std::uint32_t index) const { return threads_[index].is_stale.load(relaxed); }
@@ -41,10 +52,10 @@ class WorkerRequests {
   }
 
   /// True after a stop or an exception.
-  [[nodiscard]] bool is_halted() const { return task_signals_.is_halted.load(relaxed); }
-  [[nodiscard]] const TaskSignals& get_task_signals() const { return task_signals_; }
+  [[nodiscard]] bool is_halted() const { return signals_->task_signals.is_halted.load(relaxed); }
+  [[nodiscard]] const TaskSignals& get_task_signals() const { return signals_->task_signals; }
   void set_leave_deadline(WorkerClock::time_point deadline) {
-    task_signals_.leave_deadline.store(deadline, relaxed);
+    signals_->task_signals.leave_deadline.store(deadline, relaxed);
   }
 
   [[nodiscard]] PauseCause get_pause_cause() const {
@@ -119,8 +130,8 @@ class WorkerRequests {
     std::atomic<std::uint64_t> bag_size = 0;
   };
 
-  // Busy workers read this cache line between tasks, so it is written only for a new request.
-  alignas(cache_line_size) std::atomic<std::uint32_t> signal_ = 0;
+  // Busy workers read this cache line between batches, so it is rarely written.
+  alignas(cache_line_size) std::shared_ptr<SharedSignals> signals_;
   std::atomic<bool> has_reserve_ = false;
   std::atomic<std::uint64_t> collection_count_ = 0;
   std::uint32_t worker_count_;

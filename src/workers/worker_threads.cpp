@@ -95,7 +95,9 @@ void WorkerThreads::run_monitor() {
 
 void WorkerThreads::start_thread(std::uint32_t thread_index) {
   if (thread_index == entries_.size()) {
-    entries_.push_back({.worker = std::make_shared<Worker>(thread_index, scheduler_, program_)});
+    entries_.push_back({.worker = std::make_shared<Worker>(
+                            thread_index, scheduler_, program_,
+                            options_.process_signals ? process_batch_limits : thread_batch_limits)});
   }
   Entry& entry = entries_[thread_index];
   if (entry.thread.joinable()) {

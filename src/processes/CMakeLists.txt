@@ -1,0 +1,15 @@
+lifeline_add_layer(processes
+  SOURCES
+    channel.cpp
+    node_connection.cpp
+    object_proxy.cpp
+    process_program.cpp
+    proxy_bag.cpp
+    remote_access.cpp
+    shared_memory.cpp
+    template_process.cpp
+    template_server.cpp
+    worker_pids.cpp
+    worker_process.cpp
+    worker_server.cpp
+  DEPENDS lifeline_workers)

@@ -1,0 +1,32 @@
+// Runs a search that is not thread-safe in worker processes (journal/worker-processes.md).
+//
+// The node stays one process with its usual worker threads, but the bag of each thread is a proxy for one in
+// a process of its own. Those are forked from a *template process*, which has run `make_search`.
+#pragma once
+
+#include <memory>
+
+#include "lifeline/detail/program.hpp"
+#include "workers/worker_requests.hpp"
+
+namespace lifeline::detail {
+
+/// The program of such a node. Of user code, only reducers and the operations of objects run in the node.
+class ProcessProgram : public Program {
+ public:
+  /// For WorkerPoolOptions.
+  [[nodiscard]] virtual std::shared_ptr<SharedSignals> get_signals() const = 0;
+
+  /// Ends all its processes. Later calls that need one throw ProcessLost.
+  virtual void end_processes() = 0;
+};
+
+/// True unless `program` is thread-safe. LIFELINE_WORKER_PROCESSES=1 in the environment makes it true for
+/// any.
+bool needs_worker_processes(const Program& program);
+
+/// Of `program`, it calls only the functions that need no search.
+std::shared_ptr<ProcessProgram> make_process_program(std::shared_ptr<Program> program,
+                                                     std::uint32_t worker_count);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "processes/channel.hpp"
+#include "processes/messages.hpp"
+#include "processes/shared_memory.hpp"
+#include "workers/crash_history.hpp"
+#include "workers/worker_requests.hpp"
+
+namespace lifeline::detail {
+
+/// Rethrows the exception of another process.
+[[noreturn]] void throw_user_exception(const UserException& exception);
+
+/// The node's side of its template process, which it starts again after a crash. All functions are
+/// thread-safe.
+class TemplateProcess {
+ public:
+  struct WorkerId {
+    pid_t pid = 0;
+    std::uint64_t template_number = 0;
+    int socket = -1;  ///< The node's end.
+  };
+
+  TemplateProcess(std::shared_ptr<const Program> program, std::uint32_t worker_count);
+  ~TemplateProcess() { end_processes(); }
+  TemplateProcess(const TemplateProcess&) = delete;
+  TemplateProcess& operator=(const TemplateProcess&) = delete;
+
+  [[nodiscard]] std::shared_ptr<SharedSignals> get_signals() const { return signals_; }
+
+  /// Runs `make_search` in the template. Throws its exception, or ProcessLost.
+  SearchSummary construct_search(SharedBytes problem);
+
+  /// Requires construct_search(). `node_socket` must stay open until reap_worker(). Throws like the former.
+  WorkerId fork_worker(int node_socket, int worker_socket, const SharedBoundCells& cells);
+
+  /// Closes the worker's connection, kills it unless it ends within `timeout`, and returns how it has ended.
+  ProcessEnd reap_worker(const WorkerId& worker, Duration timeout);
+
+  /// Ends the template and the workers for good, and gives idle ones a moment to destroy their state.
+  void end_processes();
+
+ private:
+  // These require `mutex_`. The first three throw ProcessLost.
+  SearchSummary start_template();
+  void spawn_process();
+  template <typename Reply, typename Request>
+  Reply ask_template(const Request& request, std::span<const int> descriptors = {});
+  ProcessEnd reap_template(Duration timeout);
+
+  std::shared_ptr<const Program> program_;
+  std::uint32_t worker_count_;
+  SharedMemory signal_memory_;
+  std::shared_ptr<SharedSignals> signals_;
+  std::atomic<bool> has_ended_ = false;
+
+  std::mutex mutex_;
+  StartTemplate start_request_;
+  std::optional<std::uint64_t> search_fingerprint_;
+  std::uint64_t template_number_ = 0;
+  pid_t pid_ = 0;
+  std::optional<Channel> channel_;  ///< Empty while no template exists.
+  OwnedDescriptor pipe_writer_;     ///< Its closing kills the template, and thereby the workers.
+  std::set<int> worker_sockets_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,25 @@
+// The side of the template process. It constructs the search once, and forks the worker processes of its
+// node.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// For a template that is an interpreter. Each may be empty.
+struct ProcessHooks {
+  std::function<pid_t()> fork_process;  ///< Replaces fork().
+  std::function<void()> flush_output;   ///< Precedes each fork, each publication and the exit.
+};
+
+/// Whether a node has started this process as its template.
+bool is_template_process();
+
+/// Serves the node until that ends. Requires is_template_process(). All user code runs on the calling thread.
+[[noreturn]] void serve_template(Program& program, const ProcessHooks& hooks = {});
+
+}  // namespace lifeline::detail

@@ -1,0 +1,91 @@
+// Tells a task that keeps crashing its worker process from a process that was merely killed.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "wire/user_code.hpp"
+
+namespace lifeline::detail {
+
+struct ProcessEnd {
+  std::string cause;  ///< A phrase like that of describe_crash().
+  std::string backtrace{};
+  bool is_external = false;  ///< Nothing shows that user code has caused it.
+};
+
+/// A process that ran user code for this node has ended.
+class ProcessLost : public std::runtime_error {
+ public:
+  explicit ProcessLost(ProcessEnd end, bool has_changed_objects = false)
+      : std::runtime_error("a worker process has ended with " + end.cause),
+        end_(std::move(end)),
+        has_changed_objects_(has_changed_objects) {}
+
+  [[nodiscard]] const ProcessEnd& get_end() const { return end_; }
+
+  /// Whether its unpublished tasks may have changed an object.
+  [[nodiscard]] bool has_changed_objects() const { return has_changed_objects_; }
+
+ private:
+  ProcessEnd end_;
+  bool has_changed_objects_;
+};
+
+/// Counts the processes that have ended in one piece of user code.
+class CrashCounter {
+ public:
+  void add_crash(const ProcessEnd& end);
+  [[nodiscard]] bool has_reached_limit() const;
+
+  /// Returns the error of the job. `subject` names the user code.
+  [[nodiscard]] std::string format_error(std::string_view subject, const ProcessEnd& last_end) const;
+
+ private:
+  unsigned crash_count_ = 0;
+  unsigned external_count_ = 0;
+};
+
+/// How to run the first `task_count` tasks of a chunk, among which a process has ended: in batches of
+/// `batch_size`, each followed by a publication. A further crash is then among fewer tasks, and finally in
+/// one.
+struct RetryPlan {
+  std::uint64_t task_count = 0;
+  std::uint64_t batch_size = 0;
+};
+
+/// The chunks whose tasks have crashed a process of this node, by their contents, so that an entry outlasts a
+/// rollback. Thread-safe.
+class CrashHistory {
+ public:
+  /// Returns the count of the chunk's first task.
+  CrashCounter add_crash(const TaskOrigin& origin, const ProcessEnd& end);
+
+  /// Returns a plan without tasks for a chunk that has had no crash.
+  [[nodiscard]] RetryPlan find_retry_plan(const TaskOrigin& origin) const;
+
+  /// Follows a publication of the chunk's first tasks.
+  void remove_chunk(const TaskOrigin& origin);
+
+ private:
+  using ChunkKey = std::pair<std::uint64_t, std::uint64_t>;  ///< The phase's index and the chunk's hash.
+
+  struct Entry {
+    std::uint64_t task_count = 0;
+    CrashCounter counter;
+  };
+
+  static ChunkKey make_key(const TaskOrigin& origin);
+
+  std::atomic<bool> has_entries_ = false;  ///< Spares the hash and the lock.
+  mutable std::mutex mutex_;
+  std::map<ChunkKey, Entry> entries_;
+};
+
+}  // namespace lifeline::detail
