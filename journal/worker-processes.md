@@ -33,6 +33,9 @@ Inspecting a running task from a second thread, as the monitor does for threads,
 | Execute the program again | Chosen. The node can restart it at any time, and an interpreter can be the template. `main` runs once more, as it does under `run`. |
 | No template; each worker runs `make_search` | Used only if `make_search` leaves a thread or a child behind. A fork would hang at its first use of that thread, and share the child's pipes. |
 
+A model that tested the first version got two wrong answers. In a `main` with two jobs, the second job's template served the first job's search; a later job is now refused. And `combine` read a static
+variable that only the template's `make_search` had set. The node now runs `make_search` too, unless the template's check has shown that it changes no static variable. That doubles its time and memory.
+
 `PR_SET_PDEATHSIG` fires when the parent *thread* ends, so the template instead has a pipe whose closing sends it SIGKILL. The workers use `PR_SET_PDEATHSIG`, since the template has one thread.
 
 A node delays its output by 1 s while it has children ([child-processes.md](child-processes.md)). Each worker now applies that test to itself, and sends the time with every message. At first the workers inherited the

@@ -24,6 +24,7 @@
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "processes/process_program.hpp"
 #include "processes/template_server.hpp"
 #include "program/single_thread.hpp"
 #include "runtime/listen_address.hpp"
@@ -458,6 +459,7 @@ int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char
 int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
   // The stack of the main thread cannot be enlarged, but has this much to spare.
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
+  count_main_call();
   destroy_previous_node();
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);

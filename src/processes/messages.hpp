@@ -35,12 +35,14 @@ struct CrashNotice {
 struct StartTemplate {
   SharedBytes problem;
   std::vector<MappedFileInfo> mapped_files;
+  std::string program_type;       ///< Empty unless the template is the node's own executable.
   bool constructs_search = true;  ///< Otherwise each worker process does.
 };
 
 struct SearchSummary {
   std::optional<std::uint64_t> fingerprint;
   bool is_best_first = false;
+  bool may_have_set_static_variables = true;
   bool is_forkable = true;  ///< `make_search` has left no thread and no child process.
 };
 

@@ -1,8 +1,11 @@
 #include "processes/process_program.hpp"
 
+#include <fmt/format.h>
+
 #include <cstdlib>
 
 #include "lifeline/detail/search_program.hpp"
+#include "os/system.hpp"
 #include "processes/proxy_bag.hpp"
 #include "workers/task_failure.hpp"
 
@@ -76,6 +79,7 @@ class ProxyProgram final : public ProcessProgram,
       try {
         summary_ = retry_after_crashes(
             "`make_search`", [this] { return template_process_->construct_search(problem_.value()); });
+        set_static_variables();
         has_search_ = true;
       } catch (const std::exception&) {
         construction_error_ = std::current_exception();
@@ -98,7 +102,7 @@ class ProxyProgram final : public ProcessProgram,
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
-    return ask_worker<PhaseOutcome>("`report`", FinishPhase{phase, SharedBytes::retain_range(result)});
+    return ask_worker<PhaseOutcome>(FinishPhase{phase, SharedBytes::retain_range(result)});
   }
 
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
@@ -115,24 +119,46 @@ class ProxyProgram final : public ProcessProgram,
 
   [[nodiscard]] Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
                                       std::size_t max_size) const override {
-    return ask_worker<Bytes>("`report`", AbridgeResults{results, Bytes(incumbent), max_size});
+    return ask_worker<Bytes>(AbridgeResults{results, Bytes(incumbent), max_size});
   }
 
   [[nodiscard]] SearchProgress report_progress(const Phase& phase, BytesView result,
                                                ProgressBounds bounds) const override {
-    return ask_worker<SearchProgress>("`report`", ReportProgress{phase, Bytes(result), bounds});
+    return ask_worker<SearchProgress>(ReportProgress{phase, Bytes(result), bounds});
   }
 
-  [[nodiscard]] Proposal evaluate_proposal(std::string_view json_text) const override {
-    return ask_worker<Proposal>("`evaluate_witness`", EvaluateProposal{std::string(json_text)});
+  [[nodiscard]] Proposal evaluate_in_worker(std::string json_text, Duration timeout) const override {
+    construct_search();
+    const Time deadline = get_monotonic_time() + timeout;
+    const auto is_overdue = [deadline] { return get_monotonic_time() >= deadline; };
+    try {
+      return get_reply<Proposal>(pool_->acquire_process()->send_request(
+          EvaluateProposal{std::move(json_text)}, nullptr, is_overdue));
+    } catch (const ProcessLost& lost) {
+      throw InputError(
+          is_overdue() ? fmt::format("`evaluate_witness` has not returned within {} s", to_seconds(timeout))
+                       : "`evaluate_witness` has crashed: " + lost.get_end().cause);
+    }
   }
 
  private:
+  /// Reducers and the operations of objects run in the node, and may read what `make_search` has set. Those
+  /// of a program with a template of its own are the library's.
+  void set_static_variables() const {
+    if (!summary_.may_have_set_static_variables || !program_->get_template_command().empty()) {
+      return;
+    }
+    program_->construct_search();
+    if (program_->get_search_fingerprint() != summary_.fingerprint) {
+      throw InputError("`make_search` has derived different data in two processes of this node");
+    }
+  }
+
   template <typename Reply>
-  Reply ask_worker(std::string_view subject, const WorkerRequest& request) const {
+  Reply ask_worker(const WorkerRequest& request) const {
     construct_search();
     return retry_after_crashes(
-        subject, [&] { return get_reply<Reply>(pool_->acquire_process()->send_request(request)); });
+        "`report`", [&] { return get_reply<Reply>(pool_->acquire_process()->send_request(request)); });
   }
 
   SharedBytes combine_parts(const std::vector<SharedBytes>& parts) const {

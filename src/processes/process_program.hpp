@@ -17,15 +17,21 @@ class ProcessProgram : public Program {
   /// For WorkerPoolOptions.
   [[nodiscard]] virtual std::shared_ptr<SharedSignals> get_signals() const = 0;
 
+  /// Like ProgressReporter::evaluate_proposal. Throws InputError also after a crash or `timeout`.
+  [[nodiscard]] virtual Proposal evaluate_in_worker(std::string json_text, Duration timeout) const = 0;
+
   /// Ends all its processes. Later calls that need one throw ProcessLost.
   virtual void end_processes() = 0;
 };
+
+/// Each call of `run_main` starts with this. A template that runs `main` again reaches only the first.
+void count_main_call();
 
 /// True unless `program` is thread-safe. LIFELINE_WORKER_PROCESSES=1 in the environment makes it true for
 /// any.
 bool needs_worker_processes(const Program& program);
 
-/// Of `program`, it calls only the functions that need no search.
+/// It constructs the search of `program` only if reducers may need the static variables that this sets.
 std::shared_ptr<ProcessProgram> make_process_program(std::shared_ptr<Program> program,
                                                      std::uint32_t worker_count);
 

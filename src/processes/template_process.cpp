@@ -19,6 +19,7 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "wire/forked_descriptors.hpp"
 
@@ -31,6 +32,8 @@ constexpr Duration exit_timeout = 500ms;
 constexpr Duration end_poll_interval = 20ms;
 /// A lack of memory or of process slots may pass.
 constexpr Duration fork_retry_delay = 250ms;
+
+std::atomic<unsigned> main_call_count = 0;
 
 std::vector<std::string> read_own_command_line() {
   std::vector<std::string> words;
@@ -86,6 +89,10 @@ ProcessEnd describe_wait_status(int wait_status) {
 
 }  // namespace
 
+void count_main_call() {
+  ++main_call_count;
+}
+
 void throw_user_exception(const UserException& exception) {
   if (exception.is_input_error) {
     throw InputError(exception.message);
@@ -102,6 +109,15 @@ TemplateProcess::TemplateProcess(std::shared_ptr<const Program> program, std::ui
 SearchSummary TemplateProcess::construct_search(SharedBytes problem) {
   const std::scoped_lock lock(mutex_);
   start_request_ = {.problem = std::move(problem), .mapped_files = list_mapped_files()};
+  if (program_->get_template_command().empty()) {
+    if (main_call_count > 1) {
+      throw InputError(
+          "worker processes need the first call of `run_main` in their process, because they run `main` "
+          "again up to that call; start this job as a process of its own");
+    }
+    const Program& program = *program_;
+    start_request_.program_type = typeid(program).name();
+  }
   const SearchSummary summary = start_template();
   search_fingerprint_ = summary.fingerprint;
   if (!summary.is_forkable) {  // A fork would lack the threads, or share the pipes to the children.

@@ -90,6 +90,10 @@ class TemplateServer {
     exit_with_writer(std::move(descriptors.at(1)));
     const std::ptrdiff_t thread_count = count_threads();
     try {
+      if (!request.program_type.empty() && request.program_type != typeid(*program_).name()) {
+        throw InputError(
+            "worker processes run `main` again, and it has called `run_main` with another problem type");
+      }
       map_job_files(request.mapped_files);
       program_->load_problem(request.problem.get_view());
       if (request.constructs_search) {
@@ -102,6 +106,7 @@ class TemplateServer {
     connection_.send_message(
         SearchSummary{.fingerprint = program_->get_search_fingerprint(),
                       .is_best_first = program_->is_best_first(),
+                      .may_have_set_static_variables = !has_excluded_static_writes(),
                       .is_forkable = has_thread_count_fallen_to(thread_count) && !has_descendants()});
   }
 

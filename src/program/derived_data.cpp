@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "lifeline/arguments.hpp"
 #include "os/math_fingerprint.hpp"
 #include "os/static_variables.hpp"
+#include "program/single_thread.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -16,6 +18,8 @@ namespace {
 
 constexpr std::size_t min_zeroed_stack_size = std::size_t{64} << 10U;
 constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
+
+std::atomic<bool> has_passed_static_check = false;
 
 [[noreturn]] void require_static_declaration(std::string_view cause) {
   throw InputError(fmt::format(
@@ -38,6 +42,11 @@ void call_without_static_writes(const std::function<void()>& make_search) {
     require_static_declaration(
         fmt::format("the static variable `{}` has changed during `make_search`", *name));
   }
+  has_passed_static_check = true;
+}
+
+bool has_excluded_static_writes() {
+  return has_passed_static_check;
 }
 
 [[gnu::noinline]] void zero_stack(std::size_t search_size) {

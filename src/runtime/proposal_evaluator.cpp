@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "os/files.hpp"
+#include "processes/process_program.hpp"
 #include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
@@ -42,11 +43,23 @@ std::string describe_child_end(int wait_status, const ProposalRequest& request) 
              : fmt::format("`evaluate_witness` has crashed: {}", ::strsignal(WTERMSIG(wait_status)));
 }
 
+ProposalReply evaluate_in_worker(const ProcessProgram& program, const ProposalRequest& request) {
+  try {
+    return {.proposal =
+                program.evaluate_in_worker(request.json_text, std::chrono::seconds(request.timeout_s))};
+  } catch (const std::exception& error) {
+    return {.error = error.what()};
+  }
+}
+
 }  // namespace
 
 ProposalReply evaluate_proposal(const ProgressReporter* reporter, const ProposalRequest& request) {
   if (reporter == nullptr) {
     return {.error = "the job is no branch-and-bound"};
+  }
+  if (const auto* program = dynamic_cast<const ProcessProgram*>(reporter)) {
+    return evaluate_in_worker(*program, request);
   }
   const int descriptor = ::memfd_create("proposal", MFD_CLOEXEC);
   const pid_t pid = descriptor < 0 ? -1 : ::fork();

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 volatile std::uint64_t static_index = 0;
+std::uint64_t modulus = 1;  ///< make_search sets it, and `combine` needs it.
 std::atomic<bool> is_tick_requested = false;
 
 struct ProcessSearch {
@@ -41,8 +42,13 @@ struct ProcessSearch {
   };
 
   struct Result {
-    lifeline::Sum<> leaf_count;
-    lifeline::Sum<> index_sum;
+    std::uint64_t leaf_count = 0;
+    std::uint64_t index_sum = 0;
+
+    void combine(const Result& other) {
+      leaf_count += other.leaf_count;
+      index_sum = (index_sum + other.index_sum) % modulus;
+    }
   };
 
   struct Report {
@@ -73,6 +79,7 @@ struct ProcessSearch {
 
   [[nodiscard]] ProcessSearch make_search() const {
     cause_fault("make_search");
+    modulus = UINT64_MAX;
     if (starts_thread) {
       std::thread([] {
         while (true) {
@@ -85,7 +92,7 @@ struct ProcessSearch {
     return *this;
   }
 
-  [[nodiscard]] auto get_derived_data() const { return std::tie(depth); }
+  static auto get_derived_data() { return std::tie(modulus); }
 
   Round set_up(lifeline::SetupContext& context) const {
     const Round round{{context, 3}};
@@ -127,8 +134,7 @@ struct ProcessSearch {
     if (prints_leaves) {
       std::printf("leaf %lu\n", index);
     }
-    context.get_result().leaf_count.add(1);
-    context.get_result().index_sum.add(std::uint64_t{static_index});
+    context.add({1, static_index});
     get_accumulator().add(context, index);
     context.emit(index);
     if (index == fault_leaf) {
@@ -195,5 +201,9 @@ struct ProcessSearch {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::getenv("FIRST_JOB") != nullptr) {
+    const std::array arguments{"process-search", "sequential", "6"};
+    lifeline::run_main<ProcessSearch>(arguments.size(), arguments.data());
+  }
   return lifeline::run_main<ProcessSearch>(argc, argv);
 }

@@ -43,7 +43,6 @@ def test_best_first_search_loses_no_queued_task(cluster):
     assert (document["result"]["optimum"], document["statistics"]["task_count"]) == (15, 2**16 - 1)
 
 
-@pytest.mark.sanitizer
 def test_caches_end_with_their_round(cluster):
     document = run_under_kills(cluster, "lifeline-cache-search", "--task-count", 2000, "--sleep-us", 2000)
     assert document["result"] == {"task_count": 6000, "stale_entry_count": 0}

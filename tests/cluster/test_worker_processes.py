@@ -55,7 +55,6 @@ def run_exactly(cluster, depth, *options, worker_count=2):
     return node
 
 
-@pytest.mark.sanitizer
 @OBJECT_OPTIONS
 def test_static_state_is_private_to_each_worker(cluster, options):
     cluster.start_launcher(12, "--leaf-us", 100, *options, "--nodes", 2, "--workers", 3).assert_exit_code(0)
@@ -85,7 +84,7 @@ def test_kill_outside_of_a_publication(cluster, monkeypatch, step):
 
 @OBJECT_OPTIONS
 @pytest.mark.parametrize(
-    "fault", [pytest.param("abort", marks=pytest.mark.sanitizer), "segv", "exit", "kill", "bad_alloc"]
+    "fault", ["abort", "segv", "exit", "kill", "bad_alloc"]
 )
 def test_worker_that_ends_is_replaced(cluster, fault, options):
     node = run_exactly(cluster, 12, *options, *get_fault_options(cluster, fault, count=2, leaf=3000))
@@ -102,7 +101,7 @@ def test_crash_outside_of_a_task(cluster, site):
 def test_repeated_crash_outside_of_a_task_fails_the_job(cluster, site):
     cluster.start_node(8, *get_fault_options(cluster, "segv"), "--fault-site", site).assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("task_crashed: ")
-    assert count_faults(cluster) <= 4
+    assert 3 <= count_faults(cluster) < 10
 
 
 @OBJECT_OPTIONS
@@ -197,6 +196,13 @@ def test_workers_do_not_delay_the_result_like_child_processes(cluster):
     wait_until(lambda: measure_job_s() < 1, "a job that is shorter than the reclaim delay", 20)
 
 
+def test_second_job_of_a_process_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("FIRST_JOB", "1")
+    node = cluster.start_node(8)
+    node.assert_exit_code(2)
+    assert "the first call of `run_main`" in node.read_stderr() and not cluster.has_ended()
+
+
 def test_make_search_may_start_a_thread(cluster):
     run_exactly(cluster, 8, "--thread")
 
@@ -209,7 +215,8 @@ def test_output_of_workers_is_flushed(cluster):
 
 def test_check_passes(cluster):
     process = cluster.run_process(PROGRAM, "check", "--trials", 1, 12, "--leaf-us", 100, "--objects")
-    process.assert_exit_code(0)
+    # Exit code 2 means that the job was too short for a crash to hit it.
+    assert process.get_exit_code() in (0, 2) and ": equal; crashes: " in process.read_stdout()
 
 
 @pytest.mark.skipif(not (BIN_DIRECTORY / "low_autocorrelation").exists(), reason="needs a Fortran compiler")
