@@ -174,6 +174,8 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   command.add_flag("--keys", arguments.options.has_keys, "Spawn tasks by key in every seed");
   command.add_flag("--kills", arguments.options.has_kills,
                    "Run clients in every seed, and kill all nodes after each fault phase");
+  command.add_flag("--seed-members", arguments.options.has_seed_members,
+                   "Start most nodes without the job directory in every seed");
   command.add_flag("--overlaps", arguments.options.has_overlaps,
                    "Overlap notices with silences and joins, and accept only unavoidable losses");
   add_trace_option(command, arguments.options.trace_level)->excludes(count);

@@ -33,6 +33,9 @@ constexpr std::size_t large_output_size = piece_bytes + 40'000;
 /// In these seeds, half of the tasks belong to keys.
 constexpr std::uint64_t key_seed_period = 5;
 
+/// In these seeds, most processes but the founder lack the job directory.
+constexpr std::uint64_t seed_member_seed_period = 11;
+
 struct RandomPlan {
   ClusterSettings cluster;
   ProcessMix mix;
@@ -246,6 +249,9 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.solution_files = solution_files;
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
+    if (options.has_seed_members || seed % seed_member_seed_period == 0) {
+      plan.mix.seed_member_probability = random.draw_element({0.5, 0.8, 1.0});
+    }
     plan.cluster.trace_level = options.trace_level;
     plan.respects_budget = plan.respects_budget && !options.has_overlaps && !options.has_kills;
     return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, clients, options);

@@ -49,6 +49,7 @@ RunStatus Simulation::finish_run() {
     check_property(cluster_.get_time() < deadline, "liveness",
                    "the run lasts longer than one worker would need");
     supply_worker();
+    supply_storage();
   }
   if (object_checker_) {
     object_checker_->check_history();
@@ -78,6 +79,17 @@ void Simulation::check_solution_file() const {
   if (const ClusterSettings& settings = cluster_.get_settings(); settings.solution_files) {
     settings.solution_files->check_published_file(settings.workload,
                                                   cluster_.get_latest_view().outcome.solutions);
+  }
+}
+
+/// The same holds for a run that has unloaded shards, and no process with the job directory.
+void Simulation::supply_storage() {
+  const View& view = cluster_.get_latest_view();
+  const ProcessList& processes = cluster_.get_live_processes();
+  if (view.has_unloaded_shard() && !view.has_ended() && !view.are_all_leaving() &&
+      std::ranges::none_of(processes,
+                           [](const Process* process) { return process->get_spec().has_shared_directory; })) {
+    cluster_.start_process();
   }
 }
 

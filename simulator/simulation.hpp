@@ -57,6 +57,7 @@ class Simulation {
 
  private:
   void supply_worker();
+  void supply_storage();
 
   /// Declared first, because the nodes complete its calls when they are destroyed.
   std::optional<ObjectChecker> object_checker_;

@@ -37,7 +37,7 @@ def measure_efficiency(
         start_time, exit_time = process.get_interval()
         leave_time = process.get_time("leave")
         charged_time = exit_time if leave_time is None else max(exit_time, leave_time + NOTICE_SECONDS)
-        core_count = cores_per_node or process.worker_count
+        core_count = (cores_per_node or process.worker_count) if process.worker_count > 0 else 0
         granted_seconds += (exit_time - start_time) * core_count
         charged_seconds += (charged_time - start_time) * core_count
         worker_seconds += (exit_time - start_time) * process.worker_count
@@ -92,7 +92,9 @@ def count_events(logs: RunLogs) -> Record:
             len(p.get_times("fenced")) for p in processes if not p.get_times("pause")
         ),
         "killed_at_deadline_count": sum(1 for process in processes if process.get_times("kill")),
-        "never_busy_count": sum(1 for process in processes if not process.get_times("all_workers_busy")),
+        "never_busy_count": sum(
+            p.worker_count > 0 and not p.get_times("all_workers_busy") for p in processes
+        ),
         **{
             name: summarize_values([entry[name] for entry in counters if name in entry])
             for name in ["steal_request_count", "peak_connection_count", "peak_resident_bytes"]

@@ -56,10 +56,11 @@ void LivenessChecker::on_view(const View& view) {
   check_move_counts(view);
   const bool was_waiting = is_waiting_for_disk_;
   is_waiting_for_disk_ = view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
-  if (was_waiting != is_waiting_for_disk_ || lacks_memory_) {
+  if (was_waiting != is_waiting_for_disk_ || needs_joiner_) {
     disk_wait_end_time_ = cluster_->get_time();
   }
-  lacks_memory_ = find_memory_shortage(view, cluster_->get_settings().job.replica_count).has_value();
+  needs_joiner_ = find_memory_shortage(view, cluster_->get_settings().job.replica_count).has_value() ||
+                  (view.has_unloaded_shard() && view.find_directory_holder() == nullptr);
   // A member with little memory also gains or loses replicas when their sizes change.
   const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
     return member.process.memory_limit_bytes < unlimited_memory_bytes;
@@ -232,7 +233,7 @@ Time LivenessChecker::get_disk_wait_end_time() const {
     return disk_wait_end_time_;
   }
   const Time now = cluster_->get_time();
-  return lacks_memory_ ? now
+  return needs_joiner_ ? now
                        : std::clamp(cluster_->get_directory().get_busy_end_time(), disk_wait_end_time_, now);
 }
 

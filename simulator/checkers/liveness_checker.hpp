@@ -69,7 +69,7 @@ class LivenessChecker final : public Observer {
   bool has_key_pool_ = false;
   /// The run loads a snapshot, or its leavers or workers wait for one.
   bool is_waiting_for_disk_ = false;
-  bool lacks_memory_ = false;  ///< A restore waits for more nodes.
+  bool needs_joiner_ = false;  ///< A restore waits for more memory, or for a node with the job directory.
   Time disk_wait_end_time_{};
   Time end_time_ = never;  ///< Of the run.
   Time surplus_start_time_ = never;

@@ -65,7 +65,8 @@ ViewPointer LossChecker::find_surviving_view() const {
 void LossChecker::check_outcome() const {
   const View& view = cluster_->get_latest_view();
   check_property(view.outcome.state == RunState::finished || view.has_final_snapshot() ||
-                     view.has_unloaded_shard() || is_loss_excused_ || blocked_epoch_ || has_long_outage(),
+                     view.has_unloaded_shard() || is_loss_excused_ || blocked_epoch_ ||
+                     (view.are_all_leaving() && view.find_directory_holder() == nullptr) || has_long_outage(),
                  "avoidable loss", "the run is {} without a final snapshot{}{}",
                  view.has_ended() ? get_name(view.outcome.state) : "abandoned", view.has_ended() ? ": " : "",
                  view.outcome.text.get_view());
@@ -106,7 +107,11 @@ bool LossChecker::has_slow_disk() const {
 bool LossChecker::depends_on_crashed_processes(const View& view) const {
   const auto has_crashed = [&](ProcessNonce nonce) { return crashed_processes_.contains(nonce); };
   const auto get_nonce = [&](NodeId id) { return view.find_member(id)->process.nonce; };
-  return std::ranges::count_if(view.voters, has_crashed, get_nonce) * 2 >= std::ssize(view.voters) ||
+  const bool has_writer = std::ranges::any_of(view.members, [&](const Member& member) {
+    return member.process.has_shared_directory && !has_crashed(member.process.nonce);
+  });
+  return (!has_writer && view.are_all_leaving()) ||
+         std::ranges::count_if(view.voters, has_crashed, get_nonce) * 2 >= std::ssize(view.voters) ||
          std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
            return !shard.is_unloaded && !shard.is_pending &&
                   std::ranges::all_of(shard.replicas, has_crashed, get_nonce) &&

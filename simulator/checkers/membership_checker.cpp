@@ -32,9 +32,6 @@ void MembershipChecker::on_view(const View& view) {
   check_property(view.recovery.saved_snapshot <= directory.get_latest_snapshot_id(), "snapshot",
                  "view {} records snapshot {} as saved, but it has no manifest", view.epoch,
                  view.recovery.saved_snapshot);
-  check_property(view.recovery.synced_marker <= directory.get_marker(), "restart marker",
-                 "view {} records marker {} as synced, but the job directory lacks it", view.epoch,
-                 view.recovery.synced_marker.value_or(0));
   previous_view_ = view;
 }
 

@@ -188,8 +188,8 @@ void ObjectChecker::check_client_progress() {
   if (client_calls_.empty() || budget_->is_exceeded()) {
     return;
   }
-  const Time start_time = std::max(
-      {client_calls_.front().first, budget_->get_last_fault_end_time(), cluster_->get_load_end_time()});
+  const Time start_time = std::max({client_calls_.front().first, budget_->get_last_fault_end_time(),
+                                    cluster_->get_load_end_time(), cluster_->get_storage_return_time()});
   // Clients wait for snapshots. Only the disk operations of the first few count, so one that hangs or is
   // repeated without end is caught.
   JobDirectory& directory = cluster_->get_directory();

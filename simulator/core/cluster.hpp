@@ -99,6 +99,9 @@ class Cluster {
   /// When the last shard of the snapshot was loaded; `never` before that.
   [[nodiscard]] Time get_load_end_time() const { return load_end_time_; }
 
+  /// Since when some member has had the job directory; `never` while none has.
+  [[nodiscard]] Time get_storage_return_time() const { return storage_return_time_; }
+
   /// Puts the outcome of the job into the shared directory, where the other processes soon see it.
   void store_result();
   [[nodiscard]] bool is_result_stored() const { return is_result_stored_; }
@@ -141,6 +144,7 @@ class Cluster {
   ViewPointer latest_view_;
   Time report_time_ = never;
   bool is_result_stored_ = false;
+  Time storage_return_time_{};
   Time load_end_time_ = Time::min();
   BranchCounts branch_counts_;
   std::vector<Observer*> observers_;

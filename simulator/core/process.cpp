@@ -56,7 +56,7 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                            .workers = workers_.get(),
                                            .application = &application_,
                                            .view_factory = &cluster.get_views(),
-                                           .snapshot_store = &store_,
+                                           .snapshot_store = spec_.has_shared_directory ? &store_ : nullptr,
                                            .object_gateway = objects_.get_gateway(),
                                            .solution_store = &solution_store_,
                                            .poll_search_construction = spec_.poll_search_construction});
@@ -115,15 +115,6 @@ void Process::update_thread_times() {
   if (state_ == ProcessState::running) {
     (worker_pause_count_ == 0 ? thread_times_.running : thread_times_.runnable) += elapsed_time;
   }
-}
-
-void Process::set_directory_readable(bool is_readable) {
-  directory_loss_time_ = is_readable ? never : std::min(directory_loss_time_, get_time());
-}
-
-std::optional<Time> Process::find_directory_check_time() const {
-  return spec_.has_shared_directory ? std::optional(std::min(directory_loss_time_, get_time()))
-                                    : std::nullopt;
 }
 
 ResourceUsage Process::read_usage() {

@@ -85,9 +85,6 @@ class Process final : public Environment, public NetworkListener {
   void pause_workers();
   void resume_workers();
 
-  /// While it is false, the process does not learn whether a later run exists.
-  void set_directory_readable(bool is_readable);
-
   /// Ends the process at once. Does nothing if it has ended.
   void terminate(ProcessState final_state, CloseMode mode);
 
@@ -95,7 +92,6 @@ class Process final : public Environment, public NetworkListener {
   void send(const Address& address, Bytes message, Lane lane) override;
   ModelExecutor& get_executor() override { return executor_; }
   ResourceUsage read_usage() override;
-  [[nodiscard]] std::optional<Time> find_directory_check_time() const override;
   void log_event(std::string_view event, std::string_view detail) override;
   void trace_branch(std::string_view branch) override;
 
@@ -125,7 +121,6 @@ class Process final : public Environment, public NetworkListener {
   Duration clock_offset_;
   ProcessState state_ = ProcessState::running;
   ProcessHistory history_;
-  Time directory_loss_time_ = never;
   bool has_ended_result_duty_ = false;
   bool has_own_result_ = false;  ///< In a directory that is not shared.
   NodeId id_ = NodeId::none;

@@ -110,6 +110,9 @@ void RandomFaults::start_process() {
   if (random_->draw_boolean(mix_.zero_worker_probability)) {
     spec.worker_count = 0;
   }
+  if (mix_.seed_member_probability > 0 && !cluster_->get_processes().empty()) {
+    spec.has_shared_directory = !random_->draw_boolean(mix_.seed_member_probability);
+  }
   // Such a node has room for a few of the model's tiny shards. A restore would wait for larger nodes.
   if (!cluster_->get_processes().empty() && cluster_->get_latest_view().restored_snapshot.id == 0 &&
       cluster_->get_settings().seed % 5 == 0 && random_->draw_boolean(0.4)) {

@@ -10,6 +10,7 @@ struct ProcessMix {
   double zero_worker_probability = 0;
   std::uint32_t rack_count = 0;  ///< 0 means that racks are unknown.
   double maximum_clock_drift = 0;
+  double seed_member_probability = 0;  ///< That a joiner lacks the job directory.
 };
 
 /// Injects joins, leaves and faults at random times. Each instance enables a random subset of the kinds,

@@ -21,7 +21,7 @@ std::uint32_t JobDirectory::begin_run() {
     damaged_shard_ = ShardId::none;
   }
   latest_snapshot_id_ = 0;
-  marker_.reset();
+  has_lost_logs_ = false;
   latest_snapshot_.state.snapshot.is_loss_accepted |= accepts_loss;
   return ++run_count_;
 }
@@ -32,16 +32,32 @@ bool JobDirectory::needs_restart_command() const {
     return std::pair(stored.run_number, stored.record.required_snapshot) >
            std::pair(previous.run_number, previous.id);
   };
-  return has_found_damage_ ? std::ranges::any_of(records_, needs_later_snapshot)
-                           : marker_ >= latest_snapshot_id_;
+  return has_lost_logs_ || (has_found_damage_ && std::ranges::any_of(records_, needs_later_snapshot));
 }
 
 RestoredState JobDirectory::make_start_state() const {
   return latest_snapshot_.state;
 }
 
-void JobDirectory::store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces) {
-  sections_[shard.snapshot][{shard.shard, shard.section.writer, shard.section.offset}] = std::move(pieces);
+void JobDirectory::store_section(const StoreCompletion& section, std::vector<Bytes> pieces) {
+  sections_[section.snapshot][{section.extent.writer, section.extent.offset}] = {
+      .shard = section.shard, .size = section.extent.size, .pieces = std::move(pieces)};
+}
+
+std::vector<Bytes> JobDirectory::read_pieces(const SavedShard& shard) {
+  std::vector<Bytes> pieces;
+  for (const FileExtent& extent : shard.extents) {
+    const auto& sections = sections_[extent.snapshot];
+    for (std::uint64_t offset = extent.offset; offset < extent.offset + extent.size;) {
+      const auto section = sections.find({extent.writer, offset});
+      check_property(section != sections.end() && section->second.shard == shard.id, "snapshot",
+                     "a manifest precedes a section of shard {} in snapshot {}", to_number(shard.id),
+                     extent.snapshot);
+      pieces.insert(pieces.end(), section->second.pieces.begin(), section->second.pieces.end());
+      offset += section->second.size;
+    }
+  }
+  return pieces;
 }
 
 void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
@@ -49,13 +65,8 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
     return;
   }
   StoredSnapshot snapshot{.state = make_restored_state(run_count_, manifest)};
-  auto& sections = sections_[manifest.id];
   for (const SavedShard& shard : manifest.shards) {
-    const auto section = sections.find({shard.id, shard.section.writer, shard.section.offset});
-    check_property(section != sections.end(), "snapshot",
-                   "the manifest of snapshot {} precedes the section of shard {}", manifest.id,
-                   to_number(shard.id));
-    snapshot.pieces[shard.id] = std::move(section->second);
+    snapshot.pieces[shard.id] = read_pieces(shard);
   }
   sections_.erase(sections_.begin(), sections_.upper_bound(manifest.id));
   previous_snapshot_ = std::exchange(latest_snapshot_, std::move(snapshot));
@@ -142,56 +153,54 @@ void ModelClientLog::finish_sync(std::size_t record_count) {
   wake_node_();
 }
 
-void ModelStore::begin_shard(const ShardHeader& header, NodeId writer) {
-  shard_ = {.snapshot = header.snapshot,
-            .shard = header.shard,
-            .section = {.writer = writer, .offset = written_size_}};
-  pieces_.clear();
-}
-
-void ModelStore::append_piece(Bytes piece) {
-  check_property(!is_congested_, "store interface", "append_piece on a congested store");
-  const DiskConditions& conditions = directory_->get_conditions();
-  written_size_ += piece.size();
-  Time end_time = occupy_disk(get_transfer_time(piece));
-  pieces_.push_back(std::move(piece));
-  if (random_->draw_boolean(conditions.congestion_probability)) {
-    end_time = draw_completion_time();
-  } else if (end_time < events_->get_time() + max_queue_duration) {
-    return;
+// The rest of the queued sections is not written. Their completions belong to a settled snapshot.
+void ModelStore::begin_snapshot(SnapshotId /*snapshot*/, std::uint64_t /*required_space*/) {
+  unsynced_sections_.clear();
+  if (std::exchange(is_congested_, false)) {
+    last_completion_time_ = std::min(last_completion_time_, events_->get_time() + max_queue_duration);
   }
-  is_congested_ = true;
-  events_->schedule_at(end_time, [this] {
-    is_congested_ = false;
-    ++progress_count_;
-    wake_node_();
-  });
 }
 
-void ModelStore::end_shard() {
-  shard_.section.size = written_size_ - shard_.section.offset;
-  unsynced_shards_.emplace_back(shard_, std::exchange(pieces_, {}));
+void ModelStore::write_section(const ShardHeader& header, NodeId writer, std::vector<SharedBytes> pieces) {
+  check_property(!is_congested_, "store interface", "write_section on a congested store");
+  FileExtent extent{.snapshot = header.snapshot, .writer = writer, .offset = written_size_};
+  std::vector<Bytes> stored_pieces;
+  for (const SharedBytes& piece : pieces) {
+    extent.size += piece.size();
+    occupy_disk(get_transfer_time(stored_pieces.emplace_back(piece.get_view())));
+  }
+  written_size_ += extent.size;
+  unsynced_sections_.emplace_back(
+      StoreCompletion{.snapshot = header.snapshot, .shard = header.shard, .extent = extent},
+      std::move(stored_pieces));
+  const Time end_time = random_->draw_boolean(directory_->get_conditions().congestion_probability)
+                            ? draw_completion_time() + max_queue_duration
+                            : last_completion_time_;
+  if (end_time >= events_->get_time() + max_queue_duration) {
+    is_congested_ = true;
+    events_->schedule_at(last_completion_time_, [this] {
+      is_congested_ = false;
+      ++progress_count_;
+      wake_node_();
+    });
+  }
   if (random_->draw_boolean(0.5)) {
-    sync_shards();
+    sync_sections();
   }
 }
 
-void ModelStore::sync_shards() {
-  for (auto& shard : std::exchange(unsynced_shards_, {})) {
-    const StoreCompletion completion = shard.first;
-    start_write(completion,
-                [this, shard = std::move(shard)] { directory_->store_shard(shard.first, shard.second); });
+void ModelStore::sync_sections() {
+  for (auto& section : std::exchange(unsynced_sections_, {})) {
+    const StoreCompletion completion = section.first;
+    start_write(completion, [this, section = std::move(section)] {
+      directory_->store_section(section.first, section.second);
+    });
   }
 }
 
 void ModelStore::write_manifest(SnapshotManifest manifest) {
   start_write({.kind = StoreCompletion::Kind::manifest, .snapshot = manifest.id},
               [this, manifest] { directory_->store_manifest(manifest); });
-}
-
-void ModelStore::write_unlogged_marker(SnapshotId snapshot) {
-  start_write({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot},
-              [this, snapshot] { directory_->store_marker(snapshot); });
 }
 
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
@@ -252,7 +261,8 @@ Time ModelStore::occupy_disk(Duration duration) {
 
 void ModelStore::start_write(StoreCompletion completion, std::function<void()> make_durable) {
   if (random_->draw_boolean(directory_->get_conditions().failure_probability) ||
-      (completion.kind == StoreCompletion::Kind::shard && directory_->get_conditions().fails_shard_writes)) {
+      (completion.kind == StoreCompletion::Kind::section &&
+       directory_->get_conditions().fails_shard_writes)) {
     completion.error = "no space left on the simulated device";
   }
   events_->schedule_at(draw_completion_time(), [this, completion, make_durable = std::move(make_durable)] {

@@ -17,7 +17,7 @@ struct DiskConditions {
   double failure_probability = 0;
   bool fails_shard_writes = false;
   bool fails_log_writes = false;
-  double congestion_probability = 0;  ///< That the store is congested after a piece.
+  double congestion_probability = 0;  ///< That the store is congested after a section.
   double bytes_per_second = 1e9;      ///< For each node.
   double log_bytes_per_second = 1e9;
   bool skips_log_syncs = false;  ///< A defect for mutation tests.
@@ -47,9 +47,8 @@ class JobDirectory {
   /// Returns the state from which the current run starts.
   [[nodiscard]] RestoredState make_start_state() const;
 
-  void store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces);
+  void store_section(const StoreCompletion& section, std::vector<Bytes> pieces);
   void store_manifest(const SnapshotManifest& manifest);
-  void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
 
   /// The runs from `first_reading_run` on find `record` in the log of run `run_number`.
   void store_record(std::uint32_t run_number, ClientLogRecord record, std::uint32_t first_reading_run);
@@ -57,8 +56,8 @@ class JobDirectory {
   /// Returns what the current run finds in the log of run `run_number`, in order of number.
   [[nodiscard]] std::vector<ClientLogRecord> list_records(std::uint32_t run_number, ShardId shard) const;
 
-  /// Whether the next run may take back replies, so that a real one would need `lifeline restart`: clients
-  /// were answered without the log, or depend on a snapshot that is damaged.
+  /// Whether the next run may take back replies, so that a real one would need `lifeline restart`: they
+  /// depend on a snapshot that is damaged, or on a lost log.
   [[nodiscard]] bool needs_restart_command() const;
 
   [[nodiscard]] std::uint32_t get_run_count() const { return run_count_; }
@@ -70,6 +69,11 @@ class JobDirectory {
   /// Makes the load of `shard` from the latest snapshot fail. The next run starts from the previous snapshot.
   void damage_shard(ShardId shard) { damaged_shard_ = shard; }
   [[nodiscard]] ShardId get_damaged_shard() const { return damaged_shard_; }
+  /// Models the loss of the log files, which `lifeline restart` then accepts.
+  void delete_logs() {
+    records_.clear();
+    has_lost_logs_ = true;
+  }
   void mark_damage() { has_found_damage_ = true; }
 
   /// The time at which the last read or write that the current run has started ends.
@@ -78,10 +82,15 @@ class JobDirectory {
 
   /// Of the current run. 0 if it has completed none.
   [[nodiscard]] SnapshotId get_latest_snapshot_id() const { return latest_snapshot_id_; }
-  [[nodiscard]] std::optional<SnapshotId> get_marker() const { return marker_; }
 
  private:
-  using SectionKey = std::tuple<ShardId, NodeId, std::uint64_t>;  ///< The shard, the writer and the offset.
+  using SectionKey = std::pair<NodeId, std::uint64_t>;  ///< The writer and the offset.
+
+  struct StoredSection {
+    ShardId shard = ShardId::none;
+    std::uint64_t size = 0;
+    std::vector<Bytes> pieces;
+  };
 
   struct StoredRecord {
     std::uint32_t run_number = 0;
@@ -89,16 +98,18 @@ class JobDirectory {
     ClientLogRecord record;
   };
 
+  [[nodiscard]] std::vector<Bytes> read_pieces(const SavedShard& shard);
+
   DiskConditions conditions_;
   SnapshotHandler on_snapshot_;
   std::uint32_t run_count_ = 0;
-  std::map<SnapshotId, std::map<SectionKey, std::vector<Bytes>>> sections_;
+  std::map<SnapshotId, std::map<SectionKey, StoredSection>> sections_;
   StoredSnapshot latest_snapshot_;
   StoredSnapshot previous_snapshot_;
   ShardId damaged_shard_ = ShardId::none;
   bool has_found_damage_ = false;
+  bool has_lost_logs_ = false;
   SnapshotId latest_snapshot_id_ = 0;
-  std::optional<SnapshotId> marker_;
   std::vector<StoredRecord> records_;
   Time busy_end_time_{};
 };
@@ -138,14 +149,12 @@ class ModelStore final : public SnapshotStore {
         wake_node_(std::move(wake_node)),
         client_log_(directory, events, random, wake_node_) {}
 
-  void begin_shard(const ShardHeader& header, NodeId writer) override;
-  void append_piece(Bytes piece) override;
-  void end_shard() override;
-  void sync_shards() override;
+  void begin_snapshot(SnapshotId snapshot, std::uint64_t required_space) override;
+  void write_section(const ShardHeader& header, NodeId writer, std::vector<SharedBytes> pieces) override;
+  void sync_sections() override;
   [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
   void write_manifest(SnapshotManifest manifest) override;
-  void write_unlogged_marker(SnapshotId snapshot) override;
   [[nodiscard]] ClientLog& get_client_log() override { return client_log_; }
   std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
@@ -168,9 +177,7 @@ class ModelStore final : public SnapshotStore {
   Random* random_;
   std::function<void()> wake_node_;
   ModelClientLog client_log_;
-  StoreCompletion shard_;
-  std::vector<Bytes> pieces_;
-  std::vector<std::pair<StoreCompletion, std::vector<Bytes>>> unsynced_shards_;
+  std::vector<std::pair<StoreCompletion, std::vector<Bytes>>> unsynced_sections_;
   std::uint64_t written_size_ = 0;
   std::uint64_t progress_count_ = 0;
   std::vector<StoreCompletion> completions_;

@@ -1,10 +1,7 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "objects/majority_guard.hpp"
 #include "os/console.hpp"
 #include "os/system.hpp"
 #include "runtime/run_storage.hpp"
@@ -49,14 +46,6 @@ std::uint32_t claim_ended_run(const JobOptions& job, const DirectoryState& state
     throw std::runtime_error("the job is running");
   }
   return run_number;
-}
-
-/// R116: returns once no run before `run_number`, which has been claimed, can answer a client without the
-/// log.
-void wait_for_directory_leases(const JobDirectory& directory, std::uint32_t run_number) {
-  if (RecoveryFiles(directory).may_answer_without_log(run_number)) {
-    std::this_thread::sleep_for(directory_lease * 9 / 8);  // The members' clocks may be slower.
-  }
 }
 
 /// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
@@ -121,7 +110,6 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (run_number > state.run_number) {
     heartbeat.emplace(directory, run_number);
   }
-  wait_for_directory_leases(directory, run_number);
   // R65: an earlier run may have stored its result until the claim.
   const DirectoryState claimed_state = directory.read_unchecked_state();
   check_job_can_reopen(directory, claimed_state);

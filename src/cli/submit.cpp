@@ -83,10 +83,9 @@ bool may_need_stopped_nodes(const JobDirectory& directory) {
                                  [](const ShardConfig& shard) { return !shard.frozen_holders.empty(); }) ||
              client.ask_members(addresses, SummaryRequest{}, member_query_timeout).size() < addresses.size();
     }
-  } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the directory decides.
+  } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): a restart repeats only tasks.
   }
-  // A restart repeats only tasks, unless a run has answered a client without the log.
-  return RecoveryFiles(directory).may_answer_without_log(directory.read_unchecked_state().run_number);
+  return false;
 }
 
 class Submitter {

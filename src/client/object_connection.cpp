@@ -104,8 +104,8 @@ void ObjectConnection::read_directory() {
                         fmt::format("its state is {}", get_state_name(state.result->state)));
   } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
     suspension_text_ = fmt::format("it is suspended: {}", state.run_end->cause);
-    // The replacements of the nodes that have left resume the job, and the calls continue there.
-    if (state.run_end->kind != RunEndKind::vacated || !session_.has_reached_job()) {
+    // The calls continue in the next run, if that starts within the timeout.
+    if (!session_.has_reached_job()) {
       session_.fail_calls(CallStatus::job_ended, *suspension_text_);
     }
   } else if (state.contacts) {

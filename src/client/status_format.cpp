@@ -226,7 +226,7 @@ std::string format_status_json(const JobStatus& status) {
     document["elapsed_seconds"] = to_seconds(status.run->elapsed_time);
     document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
     document["slow_nodes"] = list_stragglers(status.run->view);
-    document["has_snapshots"] = status.run->view.has_shared_directory();
+    document["has_snapshots"] = status.run->view.find_directory_holder() != nullptr;
     document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
     document["task_shard_count"] = status.run->view.count_task_shards();
     if (status.run->view.recovery.saved_snapshot > 0) {

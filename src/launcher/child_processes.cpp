@@ -137,6 +137,9 @@ void ChildProcesses::record_event(const ChildProcess& child, const char* event, 
   nlohmann::ordered_json line{
       {"unix_time_ns", unix_time_ns}, {"event", event},   {"instance", child.instance.number},
       {"slot", child.instance.slot},  {"pid", child.pid}, {"worker_count", worker_count_}};
+  if (child.instance.number == storage_instance.number) {
+    line.update({{"instance", nullptr}, {"slot", nullptr}, {"worker_count", 0}});
+  }
   if (wait_status && WIFEXITED(*wait_status)) {
     line["exit_code"] = WEXITSTATUS(*wait_status);
   } else if (wait_status) {

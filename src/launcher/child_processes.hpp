@@ -13,6 +13,9 @@
 
 namespace lifeline::detail {
 
+/// The storage node of --hosts. No schedule selects it, and it has no workers.
+inline constexpr NodeInstance storage_instance{.number = UINT32_MAX, .slot = UINT32_MAX};
+
 struct ChildProcess {
   NodeInstance instance;
   pid_t pid = 0;

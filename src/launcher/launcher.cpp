@@ -108,6 +108,7 @@ class Launcher {
           apply_next_actions();
         }
       }
+      update_storage_node();
       update_end_monitor();
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
                                                         (settings_.machine && !has_node_error_));
@@ -206,11 +207,14 @@ class Launcher {
         outcome_.have_nodes_succeeded |= has_exited;
         continue;
       }
-      const std::string failure =
-          fmt::format("node process {} (instance {}) {}", child.pid, child.instance.number,
-                      has_exited ? fmt::format("exited with code {}", to_number(exit_code))
-                                 : fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
-                                               ::strsignal(WTERMSIG(wait_status))));
+      const bool is_storage_node = child.instance.number == storage_instance.number;
+      has_storage_node_ &= !is_storage_node || has_exited;
+      const std::string failure = fmt::format(
+          "node process {} ({}) {}", child.pid,
+          is_storage_node ? "the storage node" : fmt::format("instance {}", child.instance.number),
+          has_exited ? fmt::format("exited with code {}", to_number(exit_code))
+                     : fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
+                                   ::strsignal(WTERMSIG(wait_status))));
       if (has_exited && exit_code == ExitCode::bad_input) {
         throw ArgumentError(failure);
       }
@@ -253,6 +257,22 @@ class Launcher {
     }
   }
 
+  /// Keeps the storage node of the first machine running for as long as the schedule has or will have a node,
+  /// and then makes it suspend the job. One that a signal has ended starts again, and one that has exited has
+  /// reported its reason.
+  void update_storage_node() {
+    if (!settings_.machine || settings_.machine->machine_index > 0 || !has_started_ || !is_schedule_active_) {
+      return;
+    }
+    if (expander_.get_live_instances().empty() && !expander_.has_pending_start()) {
+      if (!std::exchange(has_released_storage_node_, true)) {
+        children_.signal_child(storage_instance.number, SIGINT, "interrupt");
+      }
+    } else if (!std::exchange(has_storage_node_, true)) {
+      children_.start_child(storage_instance, make_node_arguments(0, *settings_.node.listen_address, {}), {});
+    }
+  }
+
   void apply_next_actions() {
     const auto resolve_role = [this](Selection role) {
       // The query can take seconds. It postpones the schedule, so that pauses and notices keep their length.
@@ -292,69 +312,93 @@ class Launcher {
     }
   }
 
-  void start_node(NodeInstance instance) {
-    const std::uint32_t local_index =
-        settings_.machine ? settings_.machine->get_local_index(instance.slot) : instance.slot;
-    HostAndPort listen_address = *settings_.node.listen_address;
-    if (listen_address.port + local_index > UINT16_MAX) {
-      throw ArgumentError(fmt::format("--listen: port {} plus the node's index {} exceeds {}",
-                                      listen_address.port, local_index, UINT16_MAX));
-    }
-    const bool is_slot_occupied = std::ranges::any_of(children_.get_children(), [&](const auto& child) {
-      return child.second.instance.slot == instance.slot;
-    });
-    const std::uint16_t slot_port = listen_address.port == 0 ? 0 : listen_address.port + local_index;
-    listen_address.port = is_slot_occupied ? 0 : slot_port;
+  [[nodiscard]] std::vector<std::string> make_node_arguments(std::uint32_t worker_count,
+                                                             const HostAndPort& listen_address,
+                                                             const std::vector<std::string>& options) const {
     std::vector<std::string> arguments{"node",      "--quiet",
                                        "--job-dir", directory_.get_path(),
-                                       "--workers", std::to_string(settings_.node.worker_count),
+                                       "--workers", std::to_string(worker_count),
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
-    if (listen_address.port != slot_port) {  // Later nodes get the slot's port as a seed.
-      arguments.insert(arguments.end(), {"--alias-port", std::to_string(slot_port)});
-    }
+    arguments.insert(arguments.end(), options.begin(), options.end());
     if (!settings_.node.solution_path.empty()) {
       arguments.push_back("--requested-solution-path=" + settings_.node.solution_path);
     }
     if (directory_.is_temporary()) {
       arguments.emplace_back("--temporary-job-dir");
     }
-    if (settings_.machine && instance.number > 0) {
-      arguments.emplace_back("--prepared-job-dir");
-      // The initial nodes form a tree, so that the founder is not the seed of all. Later ones ask nodes that
-      // have had time to join.
-      const std::vector<NodeInstance> parent{{.slot = (instance.slot - 1) / initial_seed_fan_out}};
-      for (const Address& seed : sample_addresses(has_started_ ? established_instances_ : parent)) {
-        arguments.insert(arguments.end(), {"--seed", seed});
+    std::ranges::transform(arguments, arguments.begin(), add_runtime_prefix);
+    return arguments;
+  }
+
+  /// The initial nodes form a tree, so that the first machine is not the seed of all. Later ones ask nodes
+  /// that have had time to join, and the storage node, which outlives them.
+  std::vector<Address> choose_seeds(NodeInstance instance) {
+    if (!has_started_) {
+      return sample_addresses({{.slot = (instance.slot - 1) / initial_seed_fan_out}});
+    }
+    return sample_established_addresses();
+  }
+
+  void start_node(NodeInstance instance) {
+    const std::uint32_t local_index =
+        settings_.machine ? settings_.machine->get_local_index(instance.slot) : instance.slot;
+    const std::uint32_t port_offset =
+        settings_.machine ? settings_.machine->get_port_offset(instance.slot) : instance.slot;
+    HostAndPort listen_address = *settings_.node.listen_address;
+    if (listen_address.port + port_offset > UINT16_MAX) {
+      throw ArgumentError(fmt::format("--listen: port {} plus the node's index {} exceeds {}",
+                                      listen_address.port, port_offset, UINT16_MAX));
+    }
+    const bool is_slot_occupied = std::ranges::any_of(children_.get_children(), [&](const auto& child) {
+      return child.second.instance.slot == instance.slot;
+    });
+    const std::uint16_t slot_port = listen_address.port == 0 ? 0 : listen_address.port + port_offset;
+    listen_address.port = is_slot_occupied ? 0 : slot_port;
+    std::vector<std::string> options;
+    if (listen_address.port != slot_port) {  // Later nodes get the slot's port as a seed.
+      options = {"--alias-port", std::to_string(slot_port)};
+    }
+    if (settings_.machine && settings_.machine->machine_index > 0) {
+      options.emplace_back("--prepared-job-dir");
+      for (const Address& seed : choose_seeds(instance)) {
+        options.insert(options.end(), {"--seed", seed});
       }
     }
-    std::ranges::transform(arguments, arguments.begin(), add_runtime_prefix);
     std::vector<unsigned> cpus;
     const std::size_t cpu_count = settings_.pins_nodes ? std::max(settings_.node.worker_count, 1U) : 0;
     cpus.reserve(cpu_count);
     for (std::size_t index = 0; index < cpu_count; ++index) {
       cpus.push_back(allowed_cpus_[((local_index * cpu_count) + index) % allowed_cpus_.size()]);
     }
-    children_.start_child(instance, std::move(arguments), cpus);
+    children_.start_child(instance, make_node_arguments(settings_.node.worker_count, listen_address, options),
+                          cpus);
   }
 
   std::vector<Address> sample_addresses(std::vector<NodeInstance> instances) {
     const MachineShare& machine = *settings_.machine;
     std::ranges::shuffle(instances, random_generator_);
-    instances.resize(std::clamp<std::size_t>(instances.size(), 1, seed_count));
+    instances.resize(std::min(instances.size(), seed_count));
     std::vector<Address> addresses;
     addresses.reserve(instances.size());
     for (const NodeInstance& instance : instances) {
       addresses.push_back(format_address(
           {.host = machine.hosts[instance.slot % machine.hosts.size()],
-           .port = static_cast<std::uint16_t>(machine.base_port + machine.get_local_index(instance.slot))}));
+           .port = static_cast<std::uint16_t>(machine.base_port + machine.get_port_offset(instance.slot))}));
     }
+    return addresses;
+  }
+
+  std::vector<Address> sample_established_addresses() {
+    std::vector<Address> addresses = sample_addresses(established_instances_);
+    addresses.push_back(
+        format_address({.host = settings_.machine->hosts.front(), .port = settings_.machine->base_port}));
     return addresses;
   }
 
   JobLocation make_job_location() {
     if (settings_.machine) {
-      return {.seeds = sample_addresses(established_instances_),
+      return {.seeds = sample_established_addresses(),
               .token = settings_.node.token,
               .fingerprints = fingerprints_};
     }
@@ -424,6 +468,8 @@ class Launcher {
   LaunchOutcome outcome_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;
+  bool has_storage_node_ = false;  ///< It is running, or has exited by itself.
+  bool has_released_storage_node_ = false;
   /// One of the latest exits was an error. After a mere death or a failed leave, the job may go on.
   bool has_node_error_ = false;
   bool has_read_error_ = false;
@@ -572,7 +618,10 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     return ExitCode::suspended;
   }
   if (settings.machine) {
-    print_diagnostic("this machine has no node left, and the job has no result");
+    print_diagnostic(
+        is_suspended ? fmt::format("the job is suspended: {}; {}; to resume it, run the same command again",
+                                   state.run_end->cause, describe_saved_work(directory))
+                     : "this machine has no node left, and the job has no result");
     return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
   }
   if (!state.run_end && get_interrupt_count() == 0 && has_running_member(settings, directory)) {

@@ -14,13 +14,18 @@
 namespace lifeline::detail {
 
 /// One machine's share of a schedule that several launchers execute. Slot s belongs to the machine with index
-/// s % hosts.size(), and listens at port base_port + s / hosts.size().
+/// s % hosts.size(). The first machine also runs the *storage node*, which has the job directory and no
+/// workers, belongs to no slot, and listens at `base_port`.
 struct MachineShare {
   std::vector<std::string> hosts;
   std::uint32_t machine_index = 0;
   std::uint16_t base_port = 0;
 
   [[nodiscard]] bool has_slot(std::uint32_t slot) const { return slot % hosts.size() == machine_index; }
+  /// Returns the difference between the port of `slot` and `base_port`.
+  [[nodiscard]] std::uint32_t get_port_offset(std::uint32_t slot) const {
+    return get_local_index(slot) + (slot % hosts.size() == 0 ? 1 : 0);
+  }
   [[nodiscard]] std::uint32_t get_local_index(std::uint32_t slot) const {
     return static_cast<std::uint32_t>(slot / hosts.size());
   }

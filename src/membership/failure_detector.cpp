@@ -630,12 +630,11 @@ bool FailureDetector::is_quorum_lost() const {
   return (has_majority_exited && has_asked_contacts) || quorum_tracker_.is_expired();
 }
 
-/// The assumption can be wrong, so it is made only if a restart takes back no reply to a client.
+/// The assumption can be wrong, so it is made only if every member can restart the job from its directory.
 bool FailureDetector::may_assume_exit_of_new_voters() const {
   const View& view = context_.get_view();
   const Duration quorum_age = quorum_tracker_.get_quorum_age();
-  if (view.recovery.requested_marker || !view.has_shared_directory() ||
-      context_.get_time() - quorum_age >= sentinel_ready_time_) {
+  if (view.has_seed_member() || context_.get_time() - quorum_age >= sentinel_ready_time_) {
     return false;
   }
   const auto refusal_count =

@@ -17,7 +17,8 @@ const Duration acknowledgement_delay = std::chrono::milliseconds(2);
 bool is_bulk(MessageType type) {
   return type == MessageType::append || type == MessageType::copy_piece ||
          type == MessageType::channel_data || type == MessageType::speculative_transfer ||
-         type == MessageType::key_data || type == MessageType::value_pieces;
+         type == MessageType::key_data || type == MessageType::value_pieces ||
+         type == MessageType::storage_request || type == MessageType::storage_reply;
 }
 
 /// Whether messages of `type` join a burst that is already waiting, instead of taking a packet of their own.

@@ -52,14 +52,15 @@ void NoticeTracker::on_view(const View& view, Time now) {
     saved_bytes_ = byte_count;
   }
   saved_snapshot_ = view.recovery.saved_snapshot;
-  is_writing_ = view.recovery.has_running_snapshot();
+  is_writing_ = view.recovery.has_running_snapshot() && !view.has_seed_member();
   if (view.recovery.started_snapshot > started_snapshot_) {
     started_snapshot_ = view.recovery.started_snapshot;
     snapshot_start_time_ = now;
   }
   const auto added_bytes = static_cast<std::int64_t>(byte_count - std::min(byte_count, saved_bytes_));
+  // The write time of members without the directory depends on their writer, and not on who holds the shards.
   expected_write_time_ =
-      view.has_shared_directory() ? saved_duration_ + added_bytes * write_time_per_byte : Duration{};
+      view.has_seed_member() ? Duration{} : saved_duration_ + added_bytes * write_time_per_byte;
 }
 
 Time NoticeTracker::get_notice_time(NodeId leaver, Time now) const {

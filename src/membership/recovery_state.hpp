@@ -41,15 +41,16 @@ struct RecoveryState {
   SnapshotId saved_snapshot = 0;
   SnapshotFailure failure;          ///< The latest one. It is current if `settled_snapshot > saved_snapshot`.
   SnapshotId overdue_snapshot = 0;  ///< A leaver has too little time left to wait for snapshots up to this.
-  /// R206: marker k states that clients were answered without the log after the capture of snapshot k.
-  std::optional<SnapshotId> requested_marker;
-  std::optional<SnapshotId> synced_marker;
   /// The run ends once a final snapshot is saved.
   std::optional<Suspension> suspension;
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
+  /// Returns 0 if none is running.
+  [[nodiscard]] SnapshotId get_running_snapshot() const {
+    return has_running_snapshot() ? started_snapshot : 0;
+  }
   [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
 
   void merge(const RecoveryState& other) {
@@ -58,8 +59,6 @@ struct RecoveryState {
     saved_snapshot = std::max(saved_snapshot, other.saved_snapshot);
     failure = std::max(failure, other.failure);
     overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
-    requested_marker = std::max(requested_marker, other.requested_marker);
-    synced_marker = std::max(synced_marker, other.synced_marker);
     if (!suspension || (other.suspension && other.suspension->get_priority() > suspension->get_priority())) {
       suspension = other.suspension;
     }

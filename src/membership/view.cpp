@@ -156,9 +156,9 @@ bool View::is_voter(NodeId id) const {
   return std::ranges::find(voters, id) != voters.end();
 }
 
-bool View::has_shared_directory() const {
-  return std::ranges::all_of(members,
-                             [](const Member& member) { return member.process.has_shared_directory; });
+bool View::has_seed_member() const {
+  return !std::ranges::all_of(members,
+                              [](const Member& member) { return member.process.has_shared_directory; });
 }
 
 const Member* View::find_directory_holder() const {
@@ -194,8 +194,8 @@ std::size_t View::count_unloaded_shards() const {
 }
 
 const char* View::find_snapshot_blocker() const {
-  if (!has_shared_directory()) {
-    return "a node that was started with --seed does not share the job directory";
+  if (find_directory_holder() == nullptr) {
+    return "no member has the job directory";
   }
   if (std::ranges::any_of(shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
     return has_unloaded_shard() ? "the previous one is not loaded yet" : "a shard has no reachable replica";
@@ -213,7 +213,10 @@ bool View::has_finishing_leaver() const {
 }
 
 bool View::needs_evacuation() const {
-  return std::ranges::count(members, false, &Member::is_leaving) * 4 <= std::ssize(members) &&
+  const Member* holder = find_directory_holder();
+  return holder != nullptr &&
+         (holder->is_leaving ||
+          std::ranges::count(members, false, &Member::is_leaving) * 4 <= std::ssize(members)) &&
          find_snapshot_blocker() == nullptr;
 }
 

@@ -235,6 +235,9 @@ struct View {
   bool is_vacating = false;
   /// R135: a shard is unloaded, or some shard has had a learner in every view since then.
   bool is_restoring = false;
+  /// The founder lacked the job directory, so no member ever has it, and clients are answered without the
+  /// log.
+  bool is_private_run = false;
   std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
   std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.
 
@@ -261,8 +264,8 @@ struct View {
     return id < next_shard_id && find_shard(id) == nullptr;
   }
 
-  /// Whether every member shares the job directory. Snapshots require it.
-  [[nodiscard]] bool has_shared_directory() const;
+  /// Whether some member lacks the job directory.
+  [[nodiscard]] bool has_seed_member() const;
 
   /// Returns the oldest member that has the job directory, staying ones first; null if there is none.
   [[nodiscard]] const Member* find_directory_holder() const;
@@ -292,6 +295,7 @@ struct View {
   [[nodiscard]] bool is_stopping() const { return recovery.suspension || is_vacating; }
 
   /// R21: whether so few members stay that they could not save the job in time, if their notice came next.
+  /// R213: that is also so if none of them has the job directory.
   [[nodiscard]] bool needs_evacuation() const;
 
   /// Whether the leavers keep their shards until they have written `evacuation_snapshot`.

@@ -56,13 +56,35 @@ void mark_provisional_values(std::vector<Bytes>& pieces) {
 
 }  // namespace
 
+SnapshotManifest upgrade_manifest(const Version2Manifest& manifest) {
+  SnapshotManifest upgraded{.run_id = manifest.run_id,
+                            .id = manifest.id,
+                            .phase = manifest.phase,
+                            .next_shard_id = manifest.next_shard_id,
+                            .deleted_totals = manifest.deleted_totals,
+                            .starting_shard = manifest.starting_shard,
+                            .search_fingerprint = manifest.search_fingerprint,
+                            .member_memory = manifest.member_memory};
+  for (const Version2Shard& shard : manifest.shards) {
+    const FileExtent extent{
+        .snapshot = manifest.id, .writer = shard.writer, .offset = shard.offset, .size = shard.section_size};
+    upgraded.shards.push_back({.id = shard.id,
+                               .kind = shard.kind,
+                               .extents = {extent},
+                               .size = shard.size,
+                               .parent = shard.parent});
+  }
+  return upgraded;
+}
+
 SnapshotManifest upgrade_manifest(const Version1Manifest& manifest) {
   SnapshotManifest upgraded{.run_id = manifest.run_id,
                             .id = manifest.id,
                             .phase = {.index = manifest.phase_index,
                                       .input = ValueStore().add_value(manifest.phase_input).get_handle()}};
   for (const ShardKind kind : manifest.shard_kinds) {
-    upgraded.shards.push_back({.id = upgraded.next_shard_id, .kind = kind});
+    upgraded.shards.push_back(
+        {.id = upgraded.next_shard_id, .kind = kind, .extents = {{.snapshot = manifest.id}}});
     upgraded.next_shard_id = ShardId{to_number(upgraded.next_shard_id) + 1};
   }
   return upgraded;

@@ -53,15 +53,14 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       phase_values_(context_, messenger_, membership_.get_detector(), replication_, values_),
       result_handover_(context_, messenger_, membership_.get_detector(), values_),
       size_reporter_(context_, replication_),
-      snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
-                 dependencies.snapshot_store),
-      loader_(context_, replicas, make_machine_factory(dependencies, values), dependencies.snapshot_store),
+      storage_server_(context_, messenger_, dependencies.snapshot_store),
+      storage_(context_, messenger_, membership_.get_detector(), storage_server_),
+      snapshots_(context_, messenger_, membership_.get_coordinator(), replication_, storage_,
+                 storage_server_),
+      loader_(context_, replicas, make_machine_factory(dependencies, values), storage_),
       solutions_(context_, replication_, dependencies.solution_store),
-      objects_(
-          context_, messenger_, membership_.get_detector(), replication_, values_,
-          *dependencies.object_gateway,
-          dependencies.snapshot_store != nullptr ? &dependencies.snapshot_store->get_client_log() : nullptr,
-          [this] { return snapshots_.get_marker().permits_reply(); }),
+      objects_(context_, messenger_, membership_.get_detector(), replication_, values_,
+               *dependencies.object_gateway, storage_),
       flusher_(context_, replication_, objects_),
       keys_(context_, messenger_, replication_, workers_),
       tasks_(context_, messenger_, replication_, replicas, workers_, solutions_, objects_, phase_values_,
@@ -89,6 +88,8 @@ Neighborhood MemberStack::on_view() {
   replication_.on_view();
   size_reporter_.on_view();
   splitter_.on_view();
+  storage_server_.on_view();
+  storage_.on_view();
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
@@ -180,10 +181,12 @@ Time MemberStack::poll(const Report& requests) {
 }
 
 void MemberStack::poll_layers(Report report) {
+  storage_server_.poll();
+  storage_.poll();
   if (context_.get_view().has_ended()) {
     membership_.poll({});
     values_.poll();
-    result_handover_.poll();
+    result_handover_.poll(objects_.get_home().has_held_replies() ? storage_.get_writer() : NodeId::none);
     objects_.release_last_replies(result_handover_.has_final_result());
     return;
   }

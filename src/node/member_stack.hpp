@@ -88,6 +88,8 @@ class MemberStack {
   ResultHandover result_handover_;
   SizeReporter size_reporter_;
   PoolSplitter splitter_{context_, replication_};
+  StorageServer storage_server_;
+  StorageClient storage_;
   SnapshotService snapshots_;
   ShardLoader loader_;
   SolutionService solutions_;

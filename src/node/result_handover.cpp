@@ -55,7 +55,7 @@ void ResultHandover::on_view(NodeId tree_parent, const WatchedNodes& neighbors) 
   waits_for_parent_ = own_rank == earlier_writers_.end() && tree_parent != NodeId::none &&
                       view.find_member(tree_parent)->process.has_shared_directory;
   earlier_writers_.erase(own_rank, earlier_writers_.end());
-  is_broadcast_ = !view.has_shared_directory();
+  is_broadcast_ = view.has_seed_member();
   has_turn_ = !view.find_member(context_.get_self())->process.has_shared_directory;
   result_ = values_.get_store().open_value({.inline_bytes = view.outcome.text, .id = view.outcome.result_id});
 }
@@ -68,9 +68,17 @@ void ResultHandover::on_status(const Sender& sender, const ResultStatus& status)
   ResultStatus& known = peers_[sender.id].status;
   known.needs_no_source |= status.needs_no_source;
   known.has_failed |= status.has_failed;
+  known.has_ended_duty |= status.has_ended_duty;
+  has_final_result_ |= status.has_final_result;
 }
 
-void ResultHandover::poll() {
+void ResultHandover::end_duty(bool is_stored, bool is_final) {
+  is_stored_ = is_stored;
+  const Member* self = context_.get_view().find_member(context_.get_self());
+  has_final_result_ |= is_stored && is_final && self != nullptr && self->process.has_shared_directory;
+}
+
+void ResultHandover::poll(NodeId log_writer) {
   if (!is_final_state(context_.get_view().outcome.state)) {
     is_complete_ = true;
     return;
@@ -81,7 +89,10 @@ void ResultHandover::poll() {
   const bool has_failed =
       is_stored_ ? !*is_stored_ : duty_.kind == ResultDuty::Kind::lost || context_.is_due(write_deadline_);
   const bool needs_no_source = result_.is_complete() || has_failed || (is_stored_ && !is_broadcast_);
-  const ResultStatus status{.needs_no_source = needs_no_source, .has_failed = has_failed};
+  const ResultStatus status{.needs_no_source = needs_no_source,
+                            .has_failed = has_failed,
+                            .has_ended_duty = has_failed || is_stored_,
+                            .has_final_result = has_final_result_};
   for (auto& [node, sent_status] : sent_statuses_) {
     if (std::exchange(sent_status, status) != status) {
       messenger_.send(node, status);
@@ -90,7 +101,8 @@ void ResultHandover::poll() {
   // Once the shared directory has the result, only a node with a directory of its own still needs a source.
   const bool is_source =
       result_.get_buffer() && duty_.kind != ResultDuty::Kind::lost && (is_broadcast_ || has_failed);
-  is_complete_ = is_stored_ && needs_no_source &&
+  const bool is_release_decided = poll_peers({log_writer}, &ResultStatus::has_ended_duty);
+  is_complete_ = is_stored_ && is_release_decided && needs_no_source &&
                  (!is_source || poll_peers(neighbors_, &ResultStatus::needs_no_source)) &&
                  !values_.is_uploading();
 }

@@ -14,13 +14,15 @@ struct ResultQuery {
   static constexpr Lane lane = Lane::control;
 };
 
-/// Answers a ResultQuery, and is sent again to whoever has asked when it changes. Both fields only become
+/// Answers a ResultQuery, and is sent again to whoever has asked when it changes. The fields only become
 /// true.
 struct ResultStatus {
   static constexpr MessageType type = MessageType::result_status;
   static constexpr Lane lane = Lane::control;
-  bool needs_no_source = false;  ///< The sender has the result, or has no more use for it.
-  bool has_failed = false;       ///< The sender cannot store the result, or its write hangs.
+  bool needs_no_source = false;   ///< The sender has the result, or has no more use for it.
+  bool has_failed = false;        ///< The sender cannot store the result, or its write hangs.
+  bool has_ended_duty = false;    ///< The sender has failed, or `has_final_result` is decided.
+  bool has_final_result = false;  ///< See Node::end_result_duty.
 
   friend bool operator==(const ResultStatus&, const ResultStatus&) = default;
 };
@@ -38,16 +40,17 @@ class ResultHandover {
 
   void on_view(NodeId tree_parent, const WatchedNodes& neighbors);
 
-  /// Requires that the run has ended.
-  void poll();
+  /// Requires that the run has ended. `log_writer` is the member that writes this node's client log, or
+  /// `none` if this node holds no reply to a client.
+  void poll(NodeId log_writer);
 
   [[nodiscard]] const ResultDuty& get_duty() const { return duty_; }
 
   /// The owner has seen the outcome in the job directory if `is_stored`, and has given up otherwise.
-  void end_duty(bool is_stored, bool is_final) {
-    is_stored_ = is_stored;
-    has_final_result_ = is_stored && is_final;
-  }
+  void end_duty(bool is_stored, bool is_final);
+
+  /// R204: whether the shared job directory holds this run's result for good. A node's own directory does not
+  /// count.
   [[nodiscard]] bool has_final_result() const { return has_final_result_; }
 
   /// Whether this node may exit, as of the latest poll.

@@ -20,7 +20,6 @@ void ClientLogWriter::on_view(const RoutingTable& table) {
   const View& view = context_.get_view();
   const SnapshotOrigin& origin = view.snapshot_origin;
   const SnapshotId started = view.recovery.started_snapshot;
-  is_logging_ = log_ != nullptr && view.has_shared_directory();
   if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
     round_snapshot_ = started > 0 && origin.phase.index == view.phase.index ? started : started + 1;
   }
@@ -42,7 +41,7 @@ void ClientLogWriter::on_view(const RoutingTable& table) {
 ClientLogWriter::ShardProgress& ClientLogWriter::take_over_shard(Primary& primary) {
   const ShardConfig& config = primary.get_config();
   ShardProgress& progress = shards_[config.id];
-  if (log_ != nullptr && std::exchange(progress.term, config.term) != config.term) {
+  if (std::exchange(progress.term, config.term) != config.term) {
     primary.call_after_commit([this, records = get_object_machine(primary).list_kept_records()] {
       for (const ClientLogRecord& record : *records) {
         context_.trace_branch("client_record_rewritten");
@@ -56,7 +55,7 @@ ClientLogWriter::ShardProgress& ClientLogWriter::take_over_shard(Primary& primar
 LogContext ClientLogWriter::prepare_request(Primary& primary, std::uint32_t max_home_index) {
   const bool binds_home = max_home_index > 0 && max_home_index <= home_barriers_.size();
   return {.shard = primary.get_config().id,
-          .is_logged = is_logging_,
+          .is_logged = !context_.get_view().is_private_run,
           .next_snapshot = started_snapshot_ + 1,
           .round_snapshot = round_snapshot_,
           .home_barrier = binds_home ? home_barriers_[max_home_index - 1] : 0,
@@ -64,7 +63,7 @@ LogContext ClientLogWriter::prepare_request(Primary& primary, std::uint32_t max_
 }
 
 void ClientLogWriter::queue_record(ClientLogRecord record) {
-  const std::size_t byte_count = sizeof(record) + record.payload.size();
+  const std::size_t byte_count = record.get_size();
   pending_records_.push_back({.shard = record.shard, .number = record.number, .byte_count = byte_count});
   pending_bytes_ += byte_count;
   bytes_since_snapshot_ += byte_count;
@@ -73,7 +72,7 @@ void ClientLogWriter::queue_record(ClientLogRecord record) {
 }
 
 void ClientLogWriter::release_records(Primary& primary) {
-  if (log_ != nullptr && get_object_machine(primary).has_kept_records()) {
+  if (get_object_machine(primary).has_kept_records()) {
     primary.submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::release_records,
                                                 .client = prepare_request(primary, 0)}),
                            Urgency::deferred);
@@ -85,10 +84,10 @@ void ClientLogWriter::poll() {
     return;
   }
   if (!queued_records_.empty()) {
-    appended_count_ = log_->append_records(std::exchange(queued_records_, {}));
+    log_.append_records(std::exchange(queued_records_, {}));
   }
-  for (const std::uint64_t pending_count = appended_count_ - log_->get_durable_count();
-       pending_records_.size() > pending_count; pending_records_.pop_front()) {
+  for (const Ticket durable_count = log_.get_durable_count(); durable_ticket_ < durable_count;
+       pending_records_.pop_front()) {
     const PendingRecord& record = pending_records_.front();
     std::uint64_t& durable_number = shards_[record.shard].durable_number;
     durable_number = std::max(durable_number, record.number);
@@ -98,7 +97,7 @@ void ClientLogWriter::poll() {
 }
 
 bool ClientLogWriter::is_congested() const {
-  return is_logging_ && pending_bytes_ >= max_pending_bytes;
+  return pending_bytes_ >= max_pending_bytes;
 }
 
 }  // namespace lifeline::detail

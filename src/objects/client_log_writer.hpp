@@ -16,13 +16,9 @@ class ClientLogWriter {
   /// Numbers the records that this writer has queued, from 1.
   using Ticket = std::uint64_t;
 
-  /// `log` is null on a node without the job directory.
-  ClientLogWriter(const MemberContext& context, ClientLog* log) : context_(context), log_(log) {}
+  ClientLogWriter(const MemberContext& context, ClientLog& log) : context_(context), log_(log) {}
 
   void on_view(const RoutingTable& table);
-
-  /// R206: false while a member lacks the job directory, since no snapshot can be saved then.
-  [[nodiscard]] bool is_logging() const { return is_logging_; }
 
   /// Call it before a client's request is submitted to `primary`. `max_home_index` is the highest to which
   /// the request binds a name, or 0.
@@ -63,8 +59,7 @@ class ClientLogWriter {
   ShardProgress& take_over_shard(Primary& primary);
 
   const MemberContext& context_;
-  ClientLog* log_;
-  bool is_logging_ = false;
+  ClientLog& log_;
   std::optional<std::uint64_t> phase_index_;
   SnapshotId round_snapshot_ = 0;
   SnapshotId started_snapshot_ = 0;
@@ -73,8 +68,6 @@ class ClientLogWriter {
   std::vector<ClientLogRecord> queued_records_;
   std::deque<PendingRecord> pending_records_;  ///< Those after `durable_ticket_`, queued ones included.
   Ticket durable_ticket_ = 0;
-  std::uint64_t appended_count_ =
-      0;  ///< Of `log_`, which also counts those of this process's earlier node ids.
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t bytes_since_snapshot_ = 0;
   std::uint64_t max_bytes_between_snapshots_ = UINT64_MAX;

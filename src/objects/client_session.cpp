@@ -95,9 +95,9 @@ void ClientSession::on_routes(const MessageHeader& header, ClientRoutes routes) 
   for (const NodeId node : routes.unknown_nodes) {
     router_.reject_home(node);
   }
-  if (routes.state != RunState::running && routes.state != RunState::lost) {
-    has_job_ended_ = routes.state != RunState::suspended;
-    has_run_stopped_ = true;
+  // After any other end, the calls continue in the next run.
+  if (is_final_state(routes.state)) {
+    has_job_ended_ = has_run_stopped_ = true;
   }
 }
 

@@ -27,22 +27,23 @@ struct Requester {
 class HomeService {
  public:
   struct Hooks {
-    std::function<bool()> permits_unlogged_reply;  ///< See ReplyGate.
     std::function<void(const Address& client)> send_routes;
     std::function<void(std::uint64_t phase_index, std::vector<BoundUpdate>)> announce_bounds;
   };
 
   HomeService(MemberContext& context, Messenger& messenger, Replication& replication,
-              const RoutingTable& table, ClientLog* log, Hooks hooks)
+              const RoutingTable& table, ClientLog& log, Hooks hooks)
       : context_(context),
         messenger_(messenger),
         replication_(replication),
         table_(table),
         hooks_(std::move(hooks)),
         log_writer_(context, log),
-        reply_gate_(context, messenger, log_writer_, hooks_.permits_unlogged_reply) {}
+        reply_gate_(context, messenger, log_writer_) {}
 
   void on_view();
+
+  [[nodiscard]] bool has_held_replies() const { return reply_gate_.has_replies(); }
 
   /// Queues the request for the next poll.
   void on_request(Requester requester, ObjectRequest request);

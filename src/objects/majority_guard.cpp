@@ -29,16 +29,6 @@ bool MajorityGuard::permits_reply(Time commit_time) {
   return majority_time_ >= commit_time - validity;
 }
 
-bool MajorityGuard::has_directory_lease(Time commit_time) {
-  if (directory_check_time_ >= commit_time - directory_lease ||
-      context_.get_view().find_directory_holder() == nullptr) {
-    return true;
-  }
-  context_.trace_branch("client_waits_for_directory_lease");
-  send_queries();
-  return false;
-}
-
 void MajorityGuard::send_queries() {
   if (!context_.is_due(next_query_time_)) {
     return;
@@ -49,25 +39,14 @@ void MajorityGuard::send_queries() {
   for (const NodeId voter : view.voters) {
     messenger_.send(voter, query);
   }
-  if (const Member* holder = view.find_directory_holder(); holder != nullptr && !view.is_voter(holder->id)) {
-    messenger_.send(holder->id, query);
-  }
 }
 
 // Membership has rejected the query if the view of this node lacks its sender.
 void MajorityGuard::on_query(const Sender& sender, const MembershipQuery& query) {
-  MembershipConfirmation confirmation{.query_time = query.send_time};
-  if (const std::optional<Time> check_time = context_.get_environment().find_directory_check_time()) {
-    confirmation.directory_check_age = context_.get_environment().get_time() - *check_time;
-  }
-  messenger_.send(sender.id, confirmation);
+  messenger_.send(sender.id, MembershipConfirmation{.query_time = query.send_time});
 }
 
 void MajorityGuard::on_confirmation(const Sender& sender, const MembershipConfirmation& confirmation) {
-  if (confirmation.directory_check_age) {
-    directory_check_time_ =
-        std::max(directory_check_time_, confirmation.query_time - *confirmation.directory_check_age);
-  }
   const View& view = context_.get_view();
   Time& query_time = query_times_[sender.id];
   query_time = std::max(query_time, confirmation.query_time);

@@ -7,9 +7,6 @@
 
 namespace lifeline::detail {
 
-/// R116: for how long a read of the job directory that finds no later run permits replies to clients.
-inline constexpr Duration directory_lease = std::chrono::seconds(4);
-
 /// R80: keeps a minority of the members from answering external clients. The replicas of a shard can commit
 /// without the voters, but the run continues, or restarts, without those replicas. A node queries the voters
 /// only while it has replies for clients.
@@ -21,10 +18,6 @@ class MajorityGuard {
   /// `commit_time`. No silent node is evicted that soon. If not, queries them: ask again in each poll.
   bool permits_reply(Time commit_time);
 
-  /// R116: the same for a member's read of the job directory and `directory_lease`. The confirmations report
-  /// those reads. True if no member has the directory.
-  bool has_directory_lease(Time commit_time);
-
  private:
   void send_queries();
   void on_query(const Sender& sender, const MembershipQuery& query);
@@ -32,9 +25,8 @@ class MajorityGuard {
 
   MemberContext& context_;
   Messenger& messenger_;
-  std::map<NodeId, Time> query_times_;       ///< Of the latest query that each voter has confirmed.
-  Time majority_time_ = Time::min();         ///< A majority has confirmed queries from this time or later.
-  Time directory_check_time_ = Time::min();  ///< Some member has found no later run at this time or later.
+  std::map<NodeId, Time> query_times_;  ///< Of the latest query that each voter has confirmed.
+  Time majority_time_ = Time::min();    ///< A majority has confirmed queries from this time or later.
   Time next_query_time_{};
 };
 

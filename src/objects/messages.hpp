@@ -133,7 +133,6 @@ struct MembershipConfirmation {
   static constexpr MessageType type = MessageType::membership_confirmation;
   static constexpr Lane lane = Lane::control;
   Time query_time{};
-  std::optional<Duration> directory_check_age;  ///< See Environment::find_directory_check_time.
 };
 
 /// The only message of an external client. It subscribes the client to the recipient's ClientRoutes.

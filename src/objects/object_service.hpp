@@ -18,8 +18,8 @@ namespace lifeline::detail {
 class ObjectService final : private RequestSender {
  public:
   ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                Replication& replication, ValueService& values, ObjectGateway& gateway, ClientLog* client_log,
-                std::function<bool()> permits_unlogged_reply);
+                Replication& replication, ValueService& values, ObjectGateway& gateway,
+                ClientLog& client_log);
 
   /// Releases the workers that wait for a call. They must have been rolled back.
   ~ObjectService() override;

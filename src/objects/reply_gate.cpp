@@ -43,15 +43,12 @@ void ReplyGate::discard_replies(const Address& client) {
 bool ReplyGate::may_release(const HeldReply& held) {
   const View& view = context_.get_view();
   const auto& [log_ticket, required_snapshot] = held.dependencies;
-  if (writer_.is_logging()
-          ? writer_.get_durable_ticket() < log_ticket || view.recovery.saved_snapshot < required_snapshot
-          : view.has_ended()) {
+  if (view.is_private_run
+          ? view.has_ended()
+          : writer_.get_durable_ticket() < log_ticket || view.recovery.saved_snapshot < required_snapshot) {
     return false;
   }
-  // A minority requests no marker, which would block the restart although no client was answered.
-  if (majority_guard_.permits_reply(held.commit_time) &&
-      (writer_.is_logging() ||
-       (permits_unlogged_reply_() && majority_guard_.has_directory_lease(held.commit_time)))) {
+  if (majority_guard_.permits_reply(held.commit_time)) {
     return true;
   }
   blocked_state_.reset();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 
 #include "objects/client_log_writer.hpp"
@@ -19,14 +18,8 @@ struct ReplyDependencies {
 /// The replies of one shard to one client leave in order, and wait for no others.
 class ReplyGate {
  public:
-  /// `permits_unlogged_reply` is UnloggedMarker::permits_reply.
-  ReplyGate(MemberContext& context, Messenger& messenger, const ClientLogWriter& writer,
-            std::function<bool()> permits_unlogged_reply)
-      : context_(context),
-        messenger_(messenger),
-        writer_(writer),
-        permits_unlogged_reply_(std::move(permits_unlogged_reply)),
-        majority_guard_(context, messenger) {}
+  ReplyGate(MemberContext& context, Messenger& messenger, const ClientLogWriter& writer)
+      : context_(context), messenger_(messenger), writer_(writer), majority_guard_(context, messenger) {}
 
   /// Requires that the request of `reply` is committed.
   void add_reply(const Address& client, ObjectReply reply, const ReplyDependencies& dependencies);
@@ -39,6 +32,8 @@ class ReplyGate {
 
   /// Sends all replies. Requires that this run has finished the job, and that its result is stored.
   void release_all_replies();
+
+  [[nodiscard]] bool has_replies() const { return !streams_.empty(); }
 
   /// Whether a reply has needed a snapshot that is not saved yet.
   [[nodiscard]] bool needs_snapshot() const {
@@ -60,7 +55,6 @@ class ReplyGate {
   MemberContext& context_;
   Messenger& messenger_;
   const ClientLogWriter& writer_;
-  std::function<bool()> permits_unlogged_reply_;
   MajorityGuard majority_guard_;
   std::map<std::pair<Address, std::uint32_t>, Stream>
       streams_;  ///< By client and shard index. None is empty.

@@ -49,8 +49,7 @@ void ShardLog::on_capture(SnapshotId snapshot) {
 // R202. By R14, a shard without a capture is in no snapshot that has started.
 SnapshotId ShardLog::get_barrier(const LogContext& context) const {
   return std::max({snapshots_.barrier, context.home_barrier,
-                   snapshots_.first_captured != 0 && context.is_logged ? snapshots_.first_captured
-                                                                       : context.next_snapshot});
+                   snapshots_.first_captured != 0 ? snapshots_.first_captured : context.next_snapshot});
 }
 
 std::optional<ClientLogRecord> ShardLog::append_request(const LogContext& context,

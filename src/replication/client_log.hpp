@@ -18,6 +18,8 @@ struct ClientLogRecord {
   /// The reply leaves only after this snapshot or a later one is saved. It is at least `barrier`.
   SnapshotId required_snapshot = 0;
   SharedBytes payload;
+
+  [[nodiscard]] std::size_t get_size() const { return sizeof(*this) + payload.size(); }
 };
 
 /// The log of one process in one run. No function waits for the disk. The implementation must cause a call of

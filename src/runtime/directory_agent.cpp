@@ -24,12 +24,6 @@ Duration get_member_interval(const View& view) {
   return std::max<Duration>(5s, 25ms * view.members.size());
 }
 
-/// R116: the members that MajorityGuard queries, once the run answers clients without the log.
-bool must_renew_directory_lease(const View& view, NodeId node) {
-  const Member* holder = view.find_directory_holder();
-  return view.recovery.requested_marker && (view.is_voter(node) || (holder != nullptr && holder->id == node));
-}
-
 }  // namespace
 
 NodeId get_contact_writer(const View& view) {
@@ -65,7 +59,6 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
     const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == node.get_id());
     is_pass_requested_ |= is_writer_;
-    renews_directory_lease_ = must_renew_directory_lease(*view, node.get_id());
     if (is_writer_ && !was_writer) {
       last_pass_time_ = now - min_pass_interval;
     }
@@ -73,7 +66,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   Duration interval = joiner_interval_;
   if (is_member && is_pass_requested_) {
     interval = min_pass_interval;
-  } else if (is_writer_ || (is_member && renews_directory_lease_)) {
+  } else if (is_writer_) {
     interval = contact_refresh_interval;
   } else if (is_member && !start_watch.needs_observations()) {
     interval = get_member_interval(*view);
@@ -90,7 +83,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   joiner_interval_ = joiner_backoff_.take_delay();
   std::optional<RunContacts> contacts;
   if (is_writer_) {
-    if (!view->has_shared_directory()) {
+    if (view->has_seed_member()) {
       disk_thread_->post_operation([path = get_seed_member_flag_path(*directory_, run_number_)] {
         try {
           const FileDescriptor file(path, O_WRONLY | O_CREAT);
@@ -104,7 +97,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
                 .job_id = node.get_job()->fingerprints.job_id,
                 .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
                 .lacks_quorum = node.lacks_quorum()};
-    contacts->has_seed_members = !view->has_shared_directory();
+    contacts->has_seed_members = view->has_seed_member();
     if (std::ranges::none_of(view->shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
       const MemoryLimits limits = view->sum_memory_limits(true);
       contacts->total_memory_bytes = limits.total_bytes;

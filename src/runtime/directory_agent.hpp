@@ -64,7 +64,6 @@ class DirectoryAgent {
   Time last_pass_time_;
   Epoch epoch_ = 0;
   bool is_writer_ = false;
-  bool renews_directory_lease_ = false;
   bool is_pass_requested_ = false;
   bool has_restarted_backoff_ = false;
 };

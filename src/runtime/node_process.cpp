@@ -129,17 +129,15 @@ class NodeProcess {
     if (state.contacts && !state.contacts->addresses.empty()) {
       if (const std::optional<std::string> token =
               settings_.token ? settings_.token : directory_.read_token()) {
-        return join_run(
-            {.run_number = state.run_number,
-             .token = *token,
-             .job_id = state.contacts->job_id,
-             .is_original_directory =
-                 state.description && is_original_directory(directory_, *state.description),
-             .contacts = state.contacts->addresses,
-             .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_,
-             .has_unlogged_replies = state.run_number == marked_run_number_,
-             .liveness = take_liveness(state.run_number),
-             .lease = std::chrono::milliseconds(state.contacts->lease_ms)});
+        return join_run({.run_number = state.run_number,
+                         .token = *token,
+                         .job_id = state.contacts->job_id,
+                         .is_original_directory =
+                             state.description && is_original_directory(directory_, *state.description),
+                         .contacts = state.contacts->addresses,
+                         .is_established = !state.contacts->start_age_ms,
+                         .liveness = take_liveness(state.run_number),
+                         .lease = std::chrono::milliseconds(state.contacts->lease_ms)});
       }
     }
     start_search_construction(state);
@@ -318,7 +316,7 @@ class NodeProcess {
     description.solutions = solutions;
     job.settings.key_version = choose_key_version(description, point);
     description.has_version_1_names = job.settings.key_version == KeyVersion::version_1;
-    if (point.has_detached_predecessor && description.solutions) {
+    if (!point.detached_contacts.empty() && description.solutions) {
       description.solutions->location.first_owned_run_number = job.run_number;
     }
     job.fingerprints = description.fingerprints;
@@ -332,15 +330,11 @@ class NodeProcess {
       directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
       return;
     }
-    if (point.loses_unlogged_replies) {
-      directory_.write_run_end(job.run_number, point.has_detached_predecessor
-                                                   ? make_detached_run_end(point.description)
-                                                   : make_blocked_run_end(point.description));
-      return;
-    }
     for (const std::string& warning : point.loss_warnings) {
       report_event("replay_warning", fmt::format("warning: {}", warning));
     }
+    std::vector<Address> superseded_members = list_superseded_voters(job.run_number);
+    std::ranges::copy(point.detached_contacts, std::back_inserter(superseded_members));
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,
                                              .token = directory.establish_token(settings_.token),
@@ -348,7 +342,7 @@ class NodeProcess {
                                              .previous_address = address_,
                                              .failed_start_count = failed_start_count_,
                                              .lease = job.settings.lease,
-                                             .superseded_voters = list_superseded_voters(job.run_number)});
+                                             .superseded_members = std::move(superseded_members)});
     if (!session->wait_for_search(job, point.state, [&] { return is_superseded(job.run_number); })) {
       session.reset();
       if (!is_superseded(job.run_number)) {
@@ -395,7 +389,7 @@ class NodeProcess {
     options.remaining_join_time = remaining_join_time_;
     options.previous_address = address_;
     options.failed_start_count = failed_start_count_;
-    options.superseded_voters = list_superseded_voters(run_number);
+    options.superseded_members = list_superseded_voters(run_number);
     RunSession session(context_, std::move(options));
     return serve_run(session, run_number);
   }
@@ -464,28 +458,16 @@ class NodeProcess {
       case SessionEnd::Reason::quorum_lost:
         // The run may be alive elsewhere. Start-up joins it if so, and otherwise founds the next.
         context_.log_event("quorum_lost", end.cause);
-        // A run that has answered clients without the log can have no successor, so an earlier verdict gains
-        // nothing.
-        if (run_number != 0 && !RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
+        if (run_number != 0) {
           observed_run_ = {run_number, end.liveness};
         }
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
       case SessionEnd::Reason::members_exited:
       case SessionEnd::Reason::start_failed:
-        if (RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
-          marked_run_number_ = run_number;
-        } else {
-          mark_run_dead(run_number, end.reason == SessionEnd::Reason::start_failed);
-        }
+        mark_run_dead(run_number, end.reason == SessionEnd::Reason::start_failed);
         break;
       case SessionEnd::Reason::run_silent:
-        // A successor could not start, and its directory would make the paused members discard their state.
-        if (RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
-          wait_for_marked_run(run_number);
-          break;
-        }
-        [[fallthrough]];
       case SessionEnd::Reason::run_dead:
         dead_run_number_ = run_number;
         break;
@@ -502,15 +484,6 @@ class NodeProcess {
         break;
     }
     return std::nullopt;
-  }
-
-  void wait_for_marked_run(std::uint32_t run_number) {
-    marked_run_number_ = run_number;
-    remaining_join_time_ = std::max(settings_.join_timeout, min_stale_timeout);
-    if (std::exchange(reported_silent_run_number_, run_number) != run_number) {
-      report_event("awaiting_run", fmt::format("waiting for run {}, which does not answer: {}", run_number,
-                                               make_blocked_run_end("an earlier state").cause));
-    }
   }
 
   NextStep adopt_reported_end(const RunSummary& summary) {
@@ -658,7 +631,7 @@ class NodeProcess {
           "{}: {}; {}", summary, cause,
           settings_.has_shared_directory()
               ? describe_saved_work(directory_) + "; start a node on its job directory to resume it"
-              : "nothing is saved while a node that was started with --seed is a member"));
+              : "start a node on the directory of its founder to resume it"));
     }
     return ExitCode::suspended;
   }
@@ -697,8 +670,6 @@ class NodeProcess {
   std::uint32_t awaited_run_number_ = 0;
   RunLiveness awaited_run_liveness_;
   std::optional<std::pair<std::uint32_t, RunLiveness>> observed_run_;  ///< For the next session of that run.
-  std::uint32_t marked_run_number_ = 0;  ///< It has unlogged replies, so it gets the full recovery timeout.
-  std::uint32_t reported_silent_run_number_ = 0;
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;
   bool has_logged_end_ = false;

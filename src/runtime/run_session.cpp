@@ -78,11 +78,10 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
           make_transport_callbacks()),
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
-      snapshot_store_(context.get_directory(), options_.run_number, context.get_fingerprints().problem,
-                      {.snapshot_thread = &context.get_snapshot_thread(),
-                       .marker_thread = &context.get_disk_thread(),
-                       .log_thread = &context.get_client_log_thread()},
-                      make_log_callbacks()),
+      snapshot_store_(
+          context.get_directory(), options_.run_number, context.get_fingerprints().problem,
+          {.snapshot_thread = &context.get_snapshot_thread(), .log_thread = &context.get_client_log_thread()},
+          make_log_callbacks()),
       nonce_(ProcessNonce{generate_nonce()}),
       application_(context.get_program()),
       node_(make_node_options(),
@@ -108,6 +107,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
           },
           [this] { loop_.schedule_poll(); }) {
   prober_.set_contacts(options_.contacts);
+  tool_server_.add_superseded_members(options_.superseded_members);
   if (context.get_settings().has_shared_directory()) {
     directory_agent_.emplace(context.get_directory(), options_.run_number, context.get_disk_thread(),
                              context.get_log());
@@ -387,6 +387,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   if (summary && !is_other_run && node_.get_id() != NodeId::none) {
     start_watch_.on_writer_answer();
   }
+  if (is_other_run && summary->run_number < run_number && !summary->has_directory_member) {
+    tool_server_.add_superseded_members({source});
+  }
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (!end_ && is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
@@ -414,6 +417,7 @@ void RunSession::join_found_member() {
 void RunSession::on_connection_refused(const Address& address) {
   node_.on_connection_refused(address);
   prober_.on_connection_refused(address);
+  tool_server_.on_connection_refused(address);
   if (directory_agent_) {
     // The peer may have exited because the job ended, which this node missed.
     directory_agent_->request_pass();
@@ -430,10 +434,6 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
       (state.run_number == options_.run_number && (state.run_end || state.has_mixed_run))) {
     end_session(SessionEnd::Reason::superseded);
     return;
-  }
-  // The mount point of a file system that is no longer mounted shows no successor either.
-  if (state.run_number == options_.run_number) {
-    directory_check_time_ = observation.read_time;
   }
   if (node_.get_id() == NodeId::none) {
     watch_liveness(observation, now);
@@ -471,8 +471,8 @@ void RunSession::watch_liveness(const DirectoryObservation& observation, Time no
   if (liveness_.is_dead(prober_.are_all_contacts_absent(), context_->get_settings().job.recovery_timeout)) {
     end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
                                                   : SessionEnd::Reason::run_silent);
-  } else if (!options_.has_unlogged_replies && prober_.are_all_contacts_absent() &&
-             run_lock_->has_found_no_holder() && liveness_.have_members_exited()) {
+  } else if (prober_.are_all_contacts_absent() && run_lock_->has_found_no_holder() &&
+             liveness_.have_members_exited()) {
     end_session(SessionEnd::Reason::members_exited);
   } else if (!options_.is_established && liveness_.has_start_failed(options_.failed_start_count)) {
     end_session(SessionEnd::Reason::start_failed);
@@ -568,10 +568,6 @@ void RunSession::on_view_change(const View& view) {
   has_contacts_of_last_view_ = false;
   start_watch_.on_view(view, node_.get_job()->settings, get_monotonic_time());
   tool_server_.on_view_change();
-  // R130: a claimed run may never start, so only its member tells them.
-  for (const Address& address : std::exchange(options_.superseded_voters, {})) {
-    tool_server_.send_summary(address);
-  }
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();
   }

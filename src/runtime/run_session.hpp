@@ -35,11 +35,10 @@ struct SessionOptions {
   std::optional<Address> previous_address;      ///< Set if the process has been a member of a run.
   unsigned failed_start_count = 0;              ///< See get_start_timeout.
   bool is_established = false;                  ///< The run is known to be past its start. See StartWatch.
-  bool has_unlogged_replies = false;            ///< Then the run is not given up before its full timeout.
   RunLiveness liveness;                         ///< What an earlier session has observed of this run.
   std::optional<Duration> lease;                ///< Of the run, if the contact file names it.
-  /// The voters without the job directory of an earlier run that this process has left before its end.
-  std::vector<Address> superseded_voters;
+  /// The processes of an earlier run that may continue it without the job directory (R130).
+  std::vector<Address> superseded_members;
 };
 
 struct SessionEnd {
@@ -105,9 +104,6 @@ class RunSession final : private Environment {
   Executor& get_executor() override { return get_thread_pool(); }
   ResourceUsage read_usage() override;
   void start_cpu_load(Duration duration) override { cpu_meter_.start_load(duration); }
-  [[nodiscard]] std::optional<Time> find_directory_check_time() const override {
-    return directory_check_time_;
-  }
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
@@ -153,7 +149,6 @@ class RunSession final : private Environment {
   SnapshotMonitor snapshot_monitor_{node_, *context_};
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
-  std::optional<Time> directory_check_time_;
   RunLiveness liveness_ = options_.liveness;
   std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};

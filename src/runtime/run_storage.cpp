@@ -65,11 +65,7 @@ void store_run_end(const JobDirectory& directory, std::uint32_t run_number, cons
   if (state.run_number != run_number || state.run_end) {
     return;
   }
-  RunEnd end = make_run_end(view);
-  // Members that lack the directory may answer clients if they continue on their own.
-  end.are_all_replies_logged =
-      !view.recovery.requested_marker && !(is_restarting(view) && find_private_founder(view) != NodeId::none);
-  directory.write_run_end(run_number, end);
+  directory.write_run_end(run_number, make_run_end(view));
 }
 
 }  // namespace lifeline::detail

@@ -15,9 +15,8 @@ void StartWatch::on_view(const View& view, const JobSettings& settings, Time now
     start_time_ = observation_time_ = now;
     settings_ = settings;
   }
-  // No new run may take back an unlogged reply, and members without the directory would not find it.
-  has_ended_ =
-      view.recovery.requested_marker || !view.has_shared_directory() || get_tolerated_crash_count(view) > 0;
+  // Members without the directory cannot tell that the start has failed.
+  has_ended_ = view.has_seed_member() || get_tolerated_crash_count(view) > 0;
   needs_every_voter_ = view.voters.size() < 3;
   const bool has_lost_shard = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
     return shard.replicas.empty() && !shard.frozen_holders.empty();

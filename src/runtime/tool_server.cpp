@@ -9,6 +9,7 @@
 #include "runtime/proposal_evaluator.hpp"
 #include "storage/result_document.hpp"
 #include "storage/run_end.hpp"
+#include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -108,6 +109,9 @@ void ToolServer::on_view_change() {
     send_reply(address, request_id, make_summary());
   }
   update_evicted_nodes(node_->get_view());
+  if (const Member* holder = node_->get_view()->find_directory_holder()) {
+    last_writer_address_ = holder->process.address;
+  }
   const bool awaits_result = needs_stored_result(node_->get_view()->outcome) && result_document_.empty();
   if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view()) && !awaits_result) {
     for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
@@ -138,17 +142,63 @@ void ToolServer::update_evicted_nodes(const ViewPointer& view) {
   std::erase_if(evicted_nodes_, [&](const auto& node) { return view->find_process(node.first) != nullptr; });
 }
 
+void ToolServer::add_superseded_members(const std::vector<Address>& addresses) {
+  superseded_members_.insert(addresses.begin(), addresses.end());
+}
+
+// A claimed run may never start, so only its member tells them.
+Time ToolServer::inform_superseded_members(Time now) {
+  if (superseded_members_.empty() || node_->get_id() == NodeId::none || node_->get_view()->has_ended()) {
+    return never;
+  }
+  if (now >= notice_time_) {
+    notice_time_ = now + notice_backoff_.take_delay();
+    for (const Member& member : node_->get_view()->members) {
+      superseded_members_.erase(member.process.address);
+    }
+    for (const Address& address : superseded_members_) {
+      send_summary(address);
+    }
+  }
+  return notice_time_;
+}
+
+// R130: nobody refreshes the contact file of a run without the job directory. A node that starts on the
+// directory at a known address joins through this summary, and a member of a later run answers with its own.
+Time ToolServer::invite_writers(Time now) {
+  const ViewPointer view = node_->get_view();
+  if (context_->get_settings().has_shared_directory() || node_->get_id() == NodeId::none ||
+      !view->is_voter(node_->get_id()) || view->has_ended() || view->is_private_run) {
+    return never;
+  }
+  if (now < invitation_time_) {
+    return invitation_time_;
+  }
+  invitation_time_ = now + contact_refresh_interval;
+  if (view->find_directory_holder() == nullptr) {
+    const std::vector<Address>& seeds = context_->get_settings().seeds;
+    std::set<Address> addresses(seeds.begin(), seeds.end());
+    addresses.insert(last_writer_address_.empty() ? seeds.front() : last_writer_address_);
+    for (const Member& member : view->members) {
+      addresses.erase(member.process.address);
+    }
+    std::ranges::for_each(addresses, [this](const Address& address) { send_summary(address); });
+  }
+  return invitation_time_;
+}
+
 Time ToolServer::poll(Time now) {
   proposal_strand_.run_completions();
+  const Time notice_time = std::min(inform_superseded_members(now), invite_writers(now));
   if (evicted_nodes_.empty()) {
-    return never;
+    return notice_time;
   }
   if (now >= keep_alive_time_) {
     keep_alive_time_ = now + TransportOptions{}.idle_timeout / 3;
     std::erase_if(evicted_nodes_,
                   [this](const auto& node) { return !transport_->keep_connection_open(node.second); });
   }
-  return keep_alive_time_;
+  return std::min(keep_alive_time_, notice_time);
 }
 
 RunSummary ToolServer::make_summary() {
@@ -160,9 +210,7 @@ RunSummary ToolServer::make_summary() {
                                                       : sample_contacts(*view, random_generator_),
                      .program_fingerprint = job.fingerprints.program,
                      .problem_fingerprint = job.fingerprints.problem,
-                     .has_directory_member = std::ranges::any_of(view->members, [](const Member& member) {
-                       return member.process.has_shared_directory;
-                     })};
+                     .has_directory_member = view->find_directory_holder() != nullptr};
   if (needs_stored_result(view->outcome)) {
     summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
   } else if (is_final_state(view->outcome.state)) {

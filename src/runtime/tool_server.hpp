@@ -2,8 +2,10 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "client/tool_messages.hpp"
+#include "os/backoff.hpp"
 #include "runtime/crash_tally.hpp"
 #include "runtime/node_context.hpp"
 #include "transport/transport.hpp"
@@ -29,13 +31,18 @@ class ToolServer {
   void publish_result(SharedBytes document);
   [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !evicted_nodes_.empty(); }
 
-  /// Sends the summary without a request. Requires a view.
-  void send_summary(const Address& address);
+  /// R130: repeats the summary for these processes of an earlier run, until each has joined or exited.
+  void add_superseded_members(const std::vector<Address>& addresses);
+  void on_connection_refused(const Address& address) { superseded_members_.erase(address); }
 
-  /// Keeps the connections to evicted nodes open, and returns the time of the next call.
+  /// Keeps the connections to evicted nodes open, sends the summaries that are due, and returns the time of
+  /// the next call.
   Time poll(Time now);
 
  private:
+  void send_summary(const Address& address);
+  Time inform_superseded_members(Time now);
+  Time invite_writers(Time now);
   void update_evicted_nodes(const ViewPointer& view);
   void start_evaluation(const Address& source, std::uint64_t request_id, ProposalRequest request);
   RunSummary make_summary();
@@ -56,6 +63,11 @@ class ToolServer {
   /// resumes, even if every member has exited by then.
   std::map<ProcessNonce, Address> evicted_nodes_;
   Time keep_alive_time_{};
+  std::set<Address> superseded_members_;
+  Backoff notice_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(5)};
+  Time notice_time_{};
+  Address last_writer_address_;
+  Time invitation_time_{};
   ViewPointer previous_view_;
   SharedBytes result_document_;
   Strand proposal_strand_;

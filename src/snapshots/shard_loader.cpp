@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "lifeline/detail/codec.hpp"
-#include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 
@@ -51,14 +50,13 @@ void ShardLoader::begin_next_load() {
   const auto next =
       std::ranges::find_if(assigned_shards_, [this](ShardId id) { return !replicas_.contains(id); });
   if (next != assigned_shards_.end()) {
-    check_invariant(store_ != nullptr, "a loader shares the job directory");
     const View& view = context_.get_view();
     loading_shard_ = *next;
     has_read_shard_ = false;
     mismatch_count_ = std::make_shared<std::uint64_t>();
     journal_counts_.reset();
     partial_replica_ = std::make_unique<Replica>(make_machine_(view.get_shard(loading_shard_).kind));
-    store_->begin_load(view.restored_snapshot, loading_shard_);
+    storage_.begin_load(loading_shard_);
   }
 }
 
@@ -69,7 +67,7 @@ void ShardLoader::continue_load() {
   while (partial_replica_ && !has_read_shard_) {
     const std::optional<LoadEvent> event =
         budget_.is_exhausted(context_) || is_replay_pending(max_pending_bytes) ? std::nullopt
-                                                                               : store_->take_load_event();
+                                                                               : storage_.take_load_event();
     if (!event) {
       return;
     }
@@ -95,6 +93,10 @@ void ShardLoader::continue_load() {
         break;
       case LoadEvent::Kind::error:
         fail_load(RunState::suspended, fmt::format("cannot be read ({})", event->bytes));
+        break;
+      case LoadEvent::Kind::interrupted:
+        context_.trace_branch("shard_load_interrupted");
+        partial_replica_.reset();
         break;
     }
   }

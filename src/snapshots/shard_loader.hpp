@@ -7,7 +7,7 @@
 #include "membership/messages.hpp"
 #include "replication/poll_budget.hpp"
 #include "replication/replica.hpp"
-#include "snapshots/snapshot_store.hpp"
+#include "snapshots/storage_client.hpp"
 
 namespace lifeline::detail {
 
@@ -18,8 +18,8 @@ namespace lifeline::detail {
 class ShardLoader {
  public:
   ShardLoader(MemberContext& context, ReplicaStore& replicas, MachineFactory make_machine,
-              SnapshotStore* store)
-      : context_(context), replicas_(replicas), make_machine_(std::move(make_machine)), store_(store) {}
+              StorageClient& storage)
+      : context_(context), replicas_(replicas), make_machine_(std::move(make_machine)), storage_(storage) {}
 
   void on_view();
 
@@ -42,7 +42,7 @@ class ShardLoader {
   MemberContext& context_;
   ReplicaStore& replicas_;
   MachineFactory make_machine_;
-  SnapshotStore* store_;
+  StorageClient& storage_;
   std::vector<ShardId> assigned_shards_;  ///< Task shards first.
   ShardId loading_shard_ = ShardId::none;
   std::unique_ptr<Replica> partial_replica_;            ///< Of `loading_shard_`. Null between loads.

@@ -26,15 +26,15 @@ bool is_limited_by_notice(const View& view) {
 }  // namespace
 
 ShardSaver::ShardSaver(MemberContext& context, Messenger& messenger, Replication& replication,
-                       SnapshotStore* store)
-    : context_(context), messenger_(messenger), replication_(replication), store_(store) {
+                       StorageClient& storage)
+    : context_(context), messenger_(messenger), replication_(replication), storage_(storage) {
   messenger.register_handler(this, &ShardSaver::on_receipt);
   replication.set_serving_handler([this](Primary& primary) { append_capture(primary); });
 }
 
 void ShardSaver::on_view() {
   const View& view = context_.get_view();
-  const SnapshotId snapshot = view.recovery.has_running_snapshot() ? view.recovery.started_snapshot : 0;
+  const SnapshotId snapshot = view.recovery.get_running_snapshot();
   if (snapshot != snapshot_) {
     snapshot_ = snapshot;
     write_.reset();
@@ -73,7 +73,7 @@ void ShardSaver::select_backup_shards() {
         primary_histories_.try_emplace(shard, PrimaryHistory{.primary = primary}).first->second;
     history.change_count += std::exchange(history.primary, primary) != primary ? 1 : 0;
     if (history.change_count >= min_change_count_for_backup_write && primary != context_.get_self() &&
-        store_ != nullptr && !is_limited_by_notice(view)) {
+        !is_limited_by_notice(view)) {
       backup_shards_.push_back(shard);
     }
   }
@@ -108,7 +108,8 @@ bool ShardSaver::is_obsolete(ShardId shard, LogIndex index) const {
   return record.snapshot == snapshot_ && (record.index != index || !record.receipt.empty());
 }
 
-std::optional<std::string> ShardSaver::poll() {
+void ShardSaver::poll() {
+  collect_receipts();
   send_receipts();
   if (write_ && is_obsolete(write_->shard, write_->index)) {
     write_.reset();
@@ -117,22 +118,18 @@ std::optional<std::string> ShardSaver::poll() {
   for (auto primary = primaries_.begin(); primary != primaries_.end() && !write_; ++primary) {
     const ShardId shard = (*primary)->get_config().id;
     if (!is_saved(**primary) && !syncing_shards_.contains(shard) && !receipts_.contains(shard)) {
-      if (store_ == nullptr) {
-        return unshared_directory_error;
-      }
       has_waiting_shard |= !begin_primary_write(**primary);
     }
   }
-  if (!is_waiting_for_store() && !has_waiting_shard) {
+  if (!write_ && syncing_shards_.empty() && !has_waiting_shard) {
     begin_backup_write();
   }
   if (write_) {
     continue_write(*write_);
   } else if (needs_sync_ && !has_waiting_shard) {
     needs_sync_ = false;
-    store_->sync_shards();
+    storage_.sync_shards();
   }
-  return std::nullopt;
 }
 
 /// Returns false while the capture is not committed, or not yet readable.
@@ -164,42 +161,37 @@ bool ShardSaver::begin_write(ShardId shard, const HeldCapture& held) {
   }
   write_ = {.shard = shard, .index = held.record.index, .capture = held.state->clone()};
   needs_sync_ = true;
-  store_->begin_shard({.run_id = context_.get_view().run_id, .snapshot = snapshot_, .shard = shard},
-                      context_.get_self());
+  storage_.begin_shard(shard);
   return true;
 }
 
 // One poll encodes a bounded amount, because a fast store is never congested.
 void ShardSaver::continue_write(Write& write) {
   while (true) {
-    if (store_->is_congested() || budget_.is_exhausted(context_)) {
+    if (storage_.is_congested() || budget_.is_exhausted(context_)) {
       return;
     }
     std::optional<Bytes> piece = write.capture->read_piece();
     if (!piece) {
-      store_->end_shard();
+      storage_.end_shard();
       syncing_shards_.emplace(write.shard, write.index);
       write_.reset();
       break;
     }
     budget_.add_bytes(piece->size());
-    store_->append_piece(std::move(*piece));
+    storage_.append_piece(std::move(*piece));
   }
   context_.wake_at(context_.get_time());
 }
 
-void ShardSaver::on_completion(const StoreCompletion& completion) {
-  // A failed shard stays in `syncing_shards_` until the snapshot is settled, so it is not written again.
-  // The store outlives a node id, and a section of an earlier id may hold another capture (R167).
-  if (completion.snapshot != snapshot_ || completion.error ||
-      completion.section.writer != context_.get_self()) {
-    return;
-  }
-  if (const auto entry = syncing_shards_.extract(completion.shard)) {
-    receipts_[completion.shard] = {.snapshot = snapshot_,
-                                   .shard = completion.shard,
-                                   .index = entry.mapped(),
-                                   .section = completion.section};
+// A failed shard stays in `syncing_shards_` until the snapshot is settled, so it is not written again.
+void ShardSaver::collect_receipts() {
+  for (WrittenShard& written : storage_.take_written_shards()) {
+    receipts_[written.shard] = {.snapshot = snapshot_,
+                                .shard = written.shard,
+                                .index = syncing_shards_.at(written.shard),
+                                .extents = std::move(written.extents)};
+    syncing_shards_.erase(written.shard);
     receipt_send_time_ = {};
   }
 }
@@ -229,7 +221,7 @@ void ShardSaver::on_receipt(const Sender& sender, const CaptureReceipt& receipt)
   }
   primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
                          .sequence = snapshot_,
-                         .bytes = SharedBytes(encode(receipt.section))},
+                         .bytes = SharedBytes(encode(receipt.extents))},
                         Urgency::immediate);
 }
 
@@ -242,7 +234,7 @@ std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() const 
     const CaptureRecord& record = get_capture_record(*primary);
     shards.push_back({.id = primary->get_config().id,
                       .kind = primary->get_config().kind,
-                      .section = decode<FileSection>(record.receipt.get_view()),
+                      .extents = decode<std::vector<FileExtent>>(record.receipt.get_view()),
                       .size = record.size,
                       .parent = primary->get_config().parent});
   }

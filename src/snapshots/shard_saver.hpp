@@ -5,20 +5,18 @@
 #include <optional>
 
 #include "replication/replication.hpp"
-#include "snapshots/snapshot_store.hpp"
+#include "snapshots/storage_client.hpp"
 
 namespace lifeline::detail {
 
-inline constexpr const char* unshared_directory_error = "a node does not share the job directory";
-
-/// Tells the primary of `shard` that `section` is durable and holds the capture at log index `index`.
+/// Tells the primary of `shard` that `extents` are durable and hold the capture at log index `index`.
 struct CaptureReceipt {
   static constexpr MessageType type = MessageType::capture_receipt;
   static constexpr Lane lane = Lane::control;
   SnapshotId snapshot = 0;
   ShardId shard = ShardId::none;
   LogIndex index = 0;
-  FileSection section;
+  std::vector<FileExtent> extents;
 };
 
 /// Captures and writes the shards of which this node is primary. What is captured and what is written are
@@ -29,15 +27,10 @@ struct CaptureReceipt {
 /// carries its sender's epoch, so no capture holds the effect of a message that was sent after a capture.
 class ShardSaver {
  public:
-  ShardSaver(MemberContext& context, Messenger& messenger, Replication& replication, SnapshotStore* store);
+  ShardSaver(MemberContext& context, Messenger& messenger, Replication& replication, StorageClient& storage);
 
   void on_view();
-  void on_completion(const StoreCompletion& completion);
-
-  /// Returns an error if this node cannot write its part of the running snapshot.
-  std::optional<std::string> poll();
-
-  [[nodiscard]] bool is_waiting_for_store() const { return write_ || !syncing_shards_.empty(); }
+  void poll();
 
   /// Returns nothing while a shard of which this node is primary is not stored.
   [[nodiscard]] std::optional<std::vector<SavedShard>> list_shards_if_saved() const;
@@ -63,13 +56,14 @@ class ShardSaver {
   void begin_backup_write();
   bool begin_write(ShardId shard, const HeldCapture& held);
   void continue_write(Write& write);
+  void collect_receipts();
   void send_receipts();
   void on_receipt(const Sender& sender, const CaptureReceipt& receipt);
 
   MemberContext& context_;
   Messenger& messenger_;
   Replication& replication_;
-  SnapshotStore* store_;
+  StorageClient& storage_;
   SnapshotId snapshot_ = 0;          ///< The running one, or 0.
   std::vector<Primary*> primaries_;  ///< Those of this node that belong to `snapshot_`.
   std::map<ShardId, PrimaryHistory> primary_histories_;

@@ -5,9 +5,6 @@
 namespace lifeline::detail {
 namespace {
 
-/// A snapshot fails once a node's store has had work for this long without any progress.
-constexpr Duration store_stall_timeout = std::chrono::seconds(60);
-
 /// Whether the job directory holds the run's whole state. Requires that no snapshot is running.
 bool is_saved(const View& view) {
   const std::size_t unloaded_count = view.count_unloaded_shards();
@@ -18,12 +15,12 @@ bool is_saved(const View& view) {
 }  // namespace
 
 SnapshotService::SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
-                                 Replication& replication, SnapshotStore* store)
+                                 Replication& replication, StorageClient& storage, StorageServer& server)
     : context_(context),
       coordinator_(coordinator),
-      store_(store),
-      saver_(context, messenger, replication, store),
-      marker_(context, store),
+      storage_(storage),
+      server_(server),
+      saver_(context, messenger, replication, storage),
       wave_(context, messenger, *this),
       last_recovery_(context.get_view().recovery),
       start_time_(context.get_time()),
@@ -40,7 +37,7 @@ void SnapshotService::on_view(const TreePosition& position) {
   const Time now = context_.get_time();
   saver_.on_view();
   wave_.on_view(position);
-  can_save_ = store_ != nullptr && view.find_snapshot_blocker() == nullptr;
+  can_save_ = view.find_snapshot_blocker() == nullptr;
   if (recovery.saved_snapshot > last_recovery_.saved_snapshot) {
     saved_start_time_ = start_time_;
   }
@@ -90,12 +87,10 @@ void SnapshotService::request_early_snapshot() {
 }
 
 void SnapshotService::poll(RecoveryState& report, const std::function<bool()>& may_end_run) {
-  process_completions();
-  if (const std::optional<std::string> error = saver_.poll()) {
-    settle_snapshot(context_.get_view().recovery.started_snapshot, error);
+  for (const SnapshotOutcome& outcome : server_.take_outcomes()) {
+    settle_snapshot(outcome.snapshot, outcome.error);
   }
-  watch_store();
-  marker_.poll(report);
+  saver_.poll();
   if (coordinator_.is_active()) {
     if (context_.get_view().recovery.has_running_snapshot()) {
       poll_running_snapshot();
@@ -112,46 +107,6 @@ void SnapshotService::poll(RecoveryState& report, const std::function<bool()>& m
   }
 }
 
-void SnapshotService::process_completions() {
-  if (store_ == nullptr) {
-    return;
-  }
-  for (const StoreCompletion& completion : store_->take_completions()) {
-    switch (completion.kind) {
-      case StoreCompletion::Kind::shard:
-        saver_.on_completion(completion);
-        if (completion.error) {
-          settle_snapshot(completion.snapshot, completion.error);
-        }
-        break;
-      case StoreCompletion::Kind::manifest:
-        is_writing_manifest_ &= completion.snapshot != manifest_snapshot_;
-        settle_snapshot(completion.snapshot, completion.error);
-        break;
-      case StoreCompletion::Kind::marker:
-        marker_.on_completion(completion);
-        break;
-    }
-  }
-}
-
-// Slowness never fails a snapshot, but a store that hangs would keep every later one from starting.
-void SnapshotService::watch_store() {
-  const RecoveryState& recovery = context_.get_view().recovery;
-  if (!recovery.has_running_snapshot() || !(saver_.is_waiting_for_store() || is_writing_manifest_)) {
-    store_deadline_ = never;
-  } else if (const std::uint64_t count = store_->get_progress_count();
-             count != store_progress_count_ || store_deadline_ == never) {
-    store_progress_count_ = count;
-    store_deadline_ = context_.schedule_after(store_stall_timeout);
-  } else if (context_.is_due(store_deadline_)) {
-    context_.trace_branch("snapshot_store_stalled");
-    settle_snapshot(recovery.started_snapshot,
-                    fmt::format("node {} could not write to the job directory for {:g} s",
-                                to_number(context_.get_self()), to_seconds(store_stall_timeout)));
-  }
-}
-
 // R32: the notice may not last for the rest of a snapshot that is not final and for the final one.
 bool SnapshotService::must_replace_running_snapshot() const {
   const View& view = context_.get_view();
@@ -162,7 +117,10 @@ bool SnapshotService::must_replace_running_snapshot() const {
 
 void SnapshotService::poll_running_snapshot() {
   const SnapshotId snapshot = context_.get_view().recovery.started_snapshot;
-  if (own_report_.settled_snapshot < snapshot && manifest_snapshot_ < snapshot && !wave_.is_running()) {
+  if (storage_.get_writer() == NodeId::none) {
+    settle_snapshot(snapshot, context_.get_view().find_snapshot_blocker());
+  } else if (own_report_.settled_snapshot < snapshot && manifest_snapshot_ < snapshot &&
+             !wave_.is_running()) {
     wave_.start_wave({.snapshot = snapshot});
   }
 }
@@ -219,15 +177,13 @@ SnapshotService::Summary SnapshotService::combine_summaries(const std::vector<Su
 void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
   const View& view = context_.get_view();
   const SnapshotOrigin& origin = view.snapshot_origin;
-  if (store_ == nullptr || shards.size() != origin.shard_count) {
-    settle_snapshot(query.snapshot,
-                    store_ == nullptr ? unshared_directory_error : "a shard has no reachable replica");
+  if (shards.size() != origin.shard_count) {
+    settle_snapshot(query.snapshot, "a shard has no reachable replica");
     return;
   }
   std::ranges::sort(shards, {}, &SavedShard::id);
   manifest_snapshot_ = query.snapshot;
-  is_writing_manifest_ = true;
-  store_->write_manifest(
+  storage_.write_manifest(
       {.run_id = view.run_id,
        .id = query.snapshot,
        .phase = origin.phase,
@@ -237,7 +193,6 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
        .shards = std::move(shards),
        .search_fingerprint = {context_.get_job().search_fingerprint, context_.get_job().fingerprints.program},
        .member_memory = origin.member_memory});
-  context_.wake_at(context_.get_time());
 }
 
 void SnapshotService::settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error) {

@@ -4,7 +4,6 @@
 
 #include "membership/coordinator.hpp"
 #include "snapshots/shard_saver.hpp"
-#include "snapshots/unlogged_marker.hpp"
 #include "topology/tree_wave.hpp"
 
 namespace lifeline::detail {
@@ -20,9 +19,8 @@ class SnapshotService {
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;
   static constexpr MessageType reply_type = MessageType::snapshot_wave_reply;
 
-  /// `store` is null on a node without the job directory.
   SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
-                  Replication& replication, SnapshotStore* store);
+                  Replication& replication, StorageClient& storage, StorageServer& server);
 
   /// Call it after Replication::on_view and before any layer appends an entry.
   void on_view(const TreePosition& position);
@@ -41,8 +39,6 @@ class SnapshotService {
   /// The time since the latest saved snapshot started, or since this node joined if that is shorter.
   [[nodiscard]] Duration get_snapshot_age() const { return context_.get_time() - saved_start_time_; }
 
-  [[nodiscard]] UnloggedMarker& get_marker() { return marker_; }
-
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
   static Summary combine_summaries(const std::vector<Summary>& summaries);
@@ -50,8 +46,6 @@ class SnapshotService {
 
  private:
   void schedule_next_snapshot();
-  void process_completions();
-  void watch_store();
   [[nodiscard]] bool must_replace_running_snapshot() const;
   void poll_running_snapshot();
   void poll_schedule(const std::function<bool()>& may_end_run);
@@ -60,16 +54,13 @@ class SnapshotService {
 
   MemberContext& context_;
   Coordinator& coordinator_;
-  SnapshotStore* store_;
+  StorageClient& storage_;
+  StorageServer& server_;
   ShardSaver saver_;
-  UnloggedMarker marker_;
   TreeWave<SnapshotService> wave_;
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
-  bool is_writing_manifest_ = false;
-  std::uint64_t store_progress_count_ = 0;
-  Time store_deadline_ = never;  ///< While the store has work: when it counts as stalled.
   bool can_save_ = false;
   bool is_stopping_ = false;
   unsigned failure_count_ = 0;  ///< Consecutive failed snapshots.

@@ -11,15 +11,16 @@
 
 namespace lifeline::detail {
 
-/// The first record of a shard in a file.
+/// The first record of a section: a record file with consecutive pieces of one shard.
 struct ShardHeader {
   RunId run_id = RunId::none;
   SnapshotId snapshot = 0;
   ShardId shard = ShardId::none;
 };
 
-/// A range of the file to which one node writes its shards of a snapshot.
-struct FileSection {
+/// A range of the file to which one node writes in a snapshot. It holds whole sections of one shard.
+struct FileExtent {
+  SnapshotId snapshot = 0;
   NodeId writer = NodeId::none;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
@@ -28,7 +29,7 @@ struct FileSection {
 struct SavedShard {
   ShardId id = ShardId::none;
   ShardKind kind = ShardKind::tasks;
-  FileSection section;
+  std::vector<FileExtent> extents;  ///< Their pieces, in this order, restore the shard.
   ShardSize size;
   ShardId parent = ShardId::none;
 };
@@ -75,22 +76,26 @@ struct LoadEvent {
     end,     ///< The shard is complete and intact.
     damage,  ///< The founder of the next run will verify this shard before it chooses the snapshot.
     error,
+    interrupted,  ///< The member that read the shard for this one has departed. No store reports it.
   };
 
   Kind kind = Kind::piece;
   Bytes bytes;  ///< The piece, or the cause of a failure.
   std::vector<ClientLogRecord> records;
   std::vector<SavedJournal> journals;  ///< With `end`: those of release 0.3.0 that the shard must replay.
+
+  [[nodiscard]] bool is_last() const { return kind != Kind::piece && kind != Kind::records; }
+  [[nodiscard]] std::size_t get_size() const;
 };
 
 struct StoreCompletion {
-  enum class Kind : std::uint8_t { shard, manifest, marker };
+  enum class Kind : std::uint8_t { section, manifest };
 
-  Kind kind = Kind::shard;
+  Kind kind = Kind::section;
   SnapshotId snapshot = 0;
   std::optional<std::string> error;  ///< Nothing if the data is durable.
   ShardId shard = ShardId::none;
-  FileSection section;  ///< Of `shard`.
+  FileExtent extent;  ///< Of a section of `shard`.
 };
 
 /// Durable storage for one run. No function waits for the disk. The implementation must cause a call of
@@ -99,27 +104,24 @@ class SnapshotStore {
  public:
   virtual ~SnapshotStore() = default;
 
-  /// A node writes one shard at a time: begin_shard, one or more pieces, and end_shard. A shard that is not
-  /// ended before the next begin_shard is discarded.
-  virtual void begin_shard(const ShardHeader& header, NodeId writer) = 0;
-  virtual void append_piece(Bytes piece) = 0;
-  virtual void end_shard() = 0;
+  /// The sections of earlier snapshots that are not yet written may fail from now on. The first section of
+  /// `snapshot` fails unless the file system has `required_space` free bytes.
+  virtual void begin_snapshot(SnapshotId snapshot, std::uint64_t required_space) = 0;
 
-  /// Every ended shard completes after this call, and some may complete earlier. Discards a begun one.
-  virtual void sync_shards() = 0;
+  /// Appends a section to the file of `writer`. Sections complete in the order of these calls.
+  virtual void write_section(const ShardHeader& header, NodeId writer, std::vector<SharedBytes> pieces) = 0;
 
-  /// Grows with every small step of the writes of shards, however large a piece is.
+  /// Every section completes after this call, and some may complete earlier.
+  virtual void sync_sections() = 0;
+
+  /// Grows with every small step of the writes of sections, however large a piece is.
   [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
 
-  /// Whether the caller must pause before it appends another piece.
+  /// Whether the caller must pause before it writes another section.
   [[nodiscard]] virtual bool is_congested() const = 0;
 
   /// Publishes the snapshot, and deletes those that are no longer needed.
   virtual void write_manifest(SnapshotManifest manifest) = 0;
-
-  /// Syncs a marker which states that the run answers clients without the log after the start of `snapshot`,
-  /// and then fails if a later run exists (R13).
-  virtual void write_unlogged_marker(SnapshotId snapshot) = 0;
 
   [[nodiscard]] virtual ClientLog& get_client_log() = 0;
 

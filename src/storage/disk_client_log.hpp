@@ -33,11 +33,11 @@ class DiskClientLog final : public ClientLog {
   [[nodiscard]] std::uint64_t get_durable_count() const override;
   [[nodiscard]] bool has_records() const { return appended_count_ > 0; }
 
-  /// Selects this process's entries of the log index. It stays the same if the node joins again.
-  NodeId get_writer_id();
-
  private:
   class Writer;
+
+  /// Selects this process's entry of the log index. It stays the same if the node joins again.
+  NodeId get_writer_id();
 
   std::shared_ptr<Writer> writer_;  ///< Shared with the queued operation.
   BackgroundThread* thread_;

@@ -16,14 +16,6 @@ namespace {
 
 constexpr std::size_t max_queued_size = std::size_t{4} << 20U;
 
-std::size_t compute_event_size(const LoadEvent& event) {
-  std::size_t size = event.bytes.size();
-  for (const ClientLogRecord& record : event.records) {
-    size += sizeof(record) + record.payload.size();
-  }
-  return size;
-}
-
 }  // namespace
 
 class DiskShardReader::EventQueue {
@@ -42,7 +34,7 @@ class DiskShardReader::EventQueue {
     if (is_cancelled_) {
       return false;
     }
-    size_ += compute_event_size(event);
+    size_ += event.get_size();
     events_.push_back(std::move(event));
     if (events_.size() == 1) {
       send_notification();
@@ -57,7 +49,7 @@ class DiskShardReader::EventQueue {
     }
     LoadEvent event = std::move(events_.front());
     events_.pop_front();
-    size_ -= compute_event_size(event);
+    size_ -= event.get_size();
     has_room_.notify_one();
     return event;
   }

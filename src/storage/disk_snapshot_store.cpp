@@ -10,6 +10,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
+#include "os/quantities.hpp"
 #include "os/signals.hpp"
 #include "storage/record_file.hpp"
 #include "storage/snapshot_files.hpp"
@@ -17,11 +18,11 @@
 namespace lifeline::detail {
 namespace {
 
-/// Bounds the memory of queued pieces, and keeps the queue far below BackgroundThread::max_pending_count.
-constexpr std::size_t max_queued_piece_count = 16;
+/// Bounds the memory of queued sections, which have about a piece each.
+constexpr std::size_t max_queued_section_count = 16;
 
 /// The most that one sync flushes. It keeps slow storage distinguishable from stalled storage, and lets
-/// ended shards complete while later ones are written.
+/// sections complete while later ones are written.
 constexpr std::uint64_t max_unsynced_size = std::uint64_t{8} << 20U;
 
 /// Returns the message of the exception that `operation` throws, if any.
@@ -37,7 +38,7 @@ std::optional<std::string> capture_error(const Operation& operation) {
 
 }  // namespace
 
-/// The shard functions run on the snapshot thread only.
+/// The section functions run on the snapshot thread only.
 class DiskSnapshotStore::Writer {
  public:
   Writer(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint)
@@ -47,56 +48,45 @@ class DiskSnapshotStore::Writer {
         run_nonce_(directory.read_run_nonce(run_number)),
         problem_fingerprint_(std::move(problem_fingerprint)) {}
 
-  void begin_shard(const ShardHeader& header, NodeId writer) {
+  void write_section(const ShardHeader& header, NodeId writer, const std::vector<SharedBytes>& pieces) {
     const std::filesystem::path snapshot_path =
         files_.get_catalog().get_snapshot_path({run_number_, header.snapshot});
     if (std::filesystem::path path = get_node_file_path(snapshot_path, writer); path != path_) {
-      sync_shards();
+      sync_sections();
       path_ = std::move(path);
       size_ = synced_size_ = completed_size_ = 0;
       error_.reset();
     }
-    shard_ = {
-        .snapshot = header.snapshot, .shard = header.shard, .section = {.writer = writer, .offset = size_}};
+    const std::uint64_t offset = size_;
     attempt_write([&] {
-      if (!file_) {
-        directory_->check_run_is_unmixed(run_number_);  // The file may be that of the other job.
-        check_run_is_own();
+      if (header.snapshot < latest_snapshot_) {  // R32: its successor may have little time.
+        throw std::runtime_error("a later snapshot has started");
       }
-      if (header.shard == root_shard) {
-        files_.get_catalog().delete_failed_snapshots({run_number_, header.snapshot});
+      prepare_file(snapshot_path, header);
+      RecordEncoder encoder;
+      write_bytes(encoder.encode_header());
+      write_record(encoder, encode(header));
+      for (const SharedBytes& piece : pieces) {
+        write_record(encoder, piece.get_view());
       }
-      if (!file_) {
-        create_directory_exclusively(snapshot_path);
-        file_.emplace(path_, O_WRONLY | O_CREAT | (size_ == 0 ? O_TRUNC : O_APPEND));
-      }
-      write_bytes(encoder_.encode_header());
+      write_bytes(encoder.encode_trailer());
     });
-    write_record(encode(header));
-  }
-
-  void write_record(BytesView payload) {
-    attempt_write([&] {
-      write_bytes(encoder_.encode_record_prefix(payload));
-      write_bytes(payload);
-    });
-  }
-
-  void end_shard() {
-    attempt_write([&] { write_bytes(encoder_.encode_trailer()); });
-    shard_.section.size = size_ - shard_.section.offset;
-    unsynced_shards_.push_back(shard_);
+    unsynced_sections_.push_back(
+        {.snapshot = header.snapshot,
+         .shard = header.shard,
+         .extent = {
+             .snapshot = header.snapshot, .writer = writer, .offset = offset, .size = size_ - offset}});
     if (error_) {
-      complete_shards();
+      complete_sections();
     }
   }
 
-  void sync_shards() {
+  void sync_sections() {
     if (file_) {
       attempt_write([&] { sync_file(); });
       file_.reset();
     }
-    complete_shards();
+    complete_sections();
   }
 
   void write_manifest(const SnapshotManifest& manifest) {
@@ -111,20 +101,17 @@ class DiskSnapshotStore::Writer {
     }
   }
 
-  void write_unlogged_marker(SnapshotId snapshot, NodeId writer) {
-    const std::optional<std::string> error = capture_error([&] {
-      check_run_is_own();
-      files_.write_unlogged_marker({run_number_, snapshot}, writer, problem_fingerprint_);
-    });
-    add_completion({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot, .error = error});
-  }
-
   std::vector<StoreCompletion> take_completions() {
     const std::lock_guard lock(mutex_);
     return std::exchange(completions_, {});
   }
 
-  std::atomic<std::size_t>& get_queued_piece_count() { return queued_piece_count_; }
+  void begin_snapshot(SnapshotId snapshot, std::uint64_t required_space) {
+    latest_snapshot_ = snapshot;
+    required_space_ = required_space;
+  }
+
+  std::atomic<std::size_t>& get_queued_section_count() { return queued_section_count_; }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
 
  private:
@@ -137,7 +124,43 @@ class DiskSnapshotStore::Writer {
     }
   }
 
-  /// After an error the file takes no further shard. It keeps the completed ones, which a manifest may name.
+  void prepare_file(const std::filesystem::path& snapshot_path, const ShardHeader& header) {
+    if (!file_) {
+      directory_->check_run_is_unmixed(run_number_);  // The file may be that of the other job.
+      check_run_is_own();
+    }
+    const std::uint64_t required_space = size_ == 0 ? required_space_.load() : 0;
+    if ((header.shard == root_shard || required_space > 0) &&
+        std::exchange(cleaned_snapshot_, header.snapshot) != header.snapshot) {
+      files_.get_catalog().delete_failed_snapshots({run_number_, header.snapshot});
+    }
+    if (required_space > 0) {
+      check_free_space(required_space);
+    }
+    if (!file_) {
+      create_directory_exclusively(snapshot_path);
+      file_.emplace(path_, O_WRONLY | O_CREAT | (size_ == 0 ? O_TRUNC : O_APPEND));
+    }
+  }
+
+  void check_free_space(std::uint64_t required_space) const {
+    // A file system that reports no sizes has a capacity of 0.
+    if (const std::filesystem::space_info space = std::filesystem::space(directory_->get_path());
+        space.capacity > 0 && space.available < required_space) {
+      throw std::runtime_error(fmt::format("it may need {}B, and {} has {}B of free space",
+                                           format_quantity(static_cast<double>(required_space)),
+                                           directory_->get_path().string(),
+                                           format_quantity(static_cast<double>(space.available))));
+    }
+  }
+
+  void write_record(RecordEncoder& encoder, BytesView payload) {
+    write_bytes(encoder.encode_record_prefix(payload));
+    write_bytes(payload);
+  }
+
+  /// After an error the file takes no further section. It keeps the completed ones, which a manifest may
+  /// name.
   template <typename Operation>
   void attempt_write(const Operation& operation) {
     if (error_) {
@@ -160,7 +183,7 @@ class DiskSnapshotStore::Writer {
       ++progress_count_;
       if (size_ - synced_size_ >= max_unsynced_size) {
         sync_file();
-        complete_shards();
+        complete_sections();
       }
     }
   }
@@ -171,11 +194,11 @@ class DiskSnapshotStore::Writer {
     ++progress_count_;
   }
 
-  void complete_shards() {
-    for (StoreCompletion& shard : std::exchange(unsynced_shards_, {})) {
-      shard.error = error_;
-      completed_size_ = error_ ? completed_size_ : shard.section.offset + shard.section.size;
-      add_completion(std::move(shard));
+  void complete_sections() {
+    for (StoreCompletion& section : std::exchange(unsynced_sections_, {})) {
+      section.error = error_;
+      completed_size_ = error_ ? completed_size_ : section.extent.offset + section.extent.size;
+      add_completion(std::move(section));
     }
   }
 
@@ -198,8 +221,10 @@ class DiskSnapshotStore::Writer {
   std::uint32_t run_number_;
   std::uint64_t run_nonce_;
   std::string problem_fingerprint_;
-  std::atomic<std::size_t> queued_piece_count_ = 0;
+  std::atomic<std::size_t> queued_section_count_ = 0;
   std::atomic<std::uint64_t> progress_count_ = 0;
+  std::atomic<SnapshotId> latest_snapshot_ = 0;
+  std::atomic<std::uint64_t> required_space_ = 0;
   std::mutex mutex_;
   std::vector<StoreCompletion> completions_;
 
@@ -209,9 +234,8 @@ class DiskSnapshotStore::Writer {
   std::uint64_t size_ = 0;
   std::uint64_t synced_size_ = 0;
   std::uint64_t completed_size_ = 0;
-  StoreCompletion shard_;
-  std::vector<StoreCompletion> unsynced_shards_;
-  RecordEncoder encoder_;
+  SnapshotId cleaned_snapshot_ = 0;  ///< The failed snapshots before it are deleted.
+  std::vector<StoreCompletion> unsynced_sections_;
   std::optional<std::string> error_;
 };
 
@@ -220,30 +244,26 @@ DiskSnapshotStore::DiskSnapshotStore(const JobDirectory& directory, std::uint32_
                                      DiskClientLog::Callbacks log_callbacks)
     : writer_(std::make_shared<Writer>(directory, run_number, std::move(problem_fingerprint))),
       snapshot_thread_(threads.snapshot_thread),
-      marker_thread_(threads.marker_thread),
       client_log_(directory, run_number, *threads.log_thread, std::move(log_callbacks)),
       reader_(*threads.snapshot_thread, directory, run_number) {}
 
-void DiskSnapshotStore::begin_shard(const ShardHeader& header, NodeId writer) {
-  snapshot_thread_->post_operation([state = writer_, header, writer] { state->begin_shard(header, writer); });
+void DiskSnapshotStore::begin_snapshot(SnapshotId snapshot, std::uint64_t required_space) {
+  writer_->begin_snapshot(snapshot, required_space);
 }
 
-void DiskSnapshotStore::append_piece(Bytes piece) {
-  ++writer_->get_queued_piece_count();
-  snapshot_thread_->post_operation([writer = writer_, bytes = SharedBytes(std::move(piece))] {
-    writer->write_record(bytes.get_view());
-    if (writer->get_queued_piece_count()-- == max_queued_piece_count) {
+void DiskSnapshotStore::write_section(const ShardHeader& header, NodeId writer,
+                                      std::vector<SharedBytes> pieces) {
+  ++writer_->get_queued_section_count();
+  snapshot_thread_->post_operation([state = writer_, header, writer, pieces = std::move(pieces)] {
+    state->write_section(header, writer, pieces);
+    if (state->get_queued_section_count()-- == max_queued_section_count) {
       send_notification();
     }
   });
 }
 
-void DiskSnapshotStore::end_shard() {
-  snapshot_thread_->post_operation([writer = writer_] { writer->end_shard(); });
-}
-
-void DiskSnapshotStore::sync_shards() {
-  snapshot_thread_->post_operation([writer = writer_] { writer->sync_shards(); });
+void DiskSnapshotStore::sync_sections() {
+  snapshot_thread_->post_operation([writer = writer_] { writer->sync_sections(); });
 }
 
 std::uint64_t DiskSnapshotStore::get_progress_count() const {
@@ -251,18 +271,12 @@ std::uint64_t DiskSnapshotStore::get_progress_count() const {
 }
 
 bool DiskSnapshotStore::is_congested() const {
-  return writer_->get_queued_piece_count() >= max_queued_piece_count;
+  return writer_->get_queued_section_count() >= max_queued_section_count;
 }
 
 void DiskSnapshotStore::write_manifest(SnapshotManifest manifest) {
   snapshot_thread_->post_operation(
       [writer = writer_, manifest = std::move(manifest)] { writer->write_manifest(manifest); });
-}
-
-void DiskSnapshotStore::write_unlogged_marker(SnapshotId snapshot) {
-  marker_thread_->post_operation([writer = writer_, snapshot, id = client_log_.get_writer_id()] {
-    writer->write_unlogged_marker(snapshot, id);
-  });
 }
 
 void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {

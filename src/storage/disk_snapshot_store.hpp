@@ -10,28 +10,25 @@
 
 namespace lifeline::detail {
 
-/// Markers and the log have threads of their own, so that they never wait for a snapshot.
+/// The log has a thread of its own, so that it never waits for a snapshot.
 struct StoreThreads {
   BackgroundThread* snapshot_thread;
-  BackgroundThread* marker_thread;
   BackgroundThread* log_thread;
 };
 
-/// Writes one run's snapshots, markers and client log to the job directory. The directory and the threads
+/// Writes one run's snapshots and client log to the job directory. The directory and the threads
 /// must live until the process exits, since the destructor does not wait for a write.
 class DiskSnapshotStore final : public SnapshotStore {
  public:
   DiskSnapshotStore(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint,
                     StoreThreads threads, DiskClientLog::Callbacks log_callbacks);
 
-  void begin_shard(const ShardHeader& header, NodeId writer) override;
-  void append_piece(Bytes piece) override;
-  void end_shard() override;
-  void sync_shards() override;
+  void begin_snapshot(SnapshotId snapshot, std::uint64_t required_space) override;
+  void write_section(const ShardHeader& header, NodeId writer, std::vector<SharedBytes> pieces) override;
+  void sync_sections() override;
   [[nodiscard]] std::uint64_t get_progress_count() const override;
   [[nodiscard]] bool is_congested() const override;
   void write_manifest(SnapshotManifest manifest) override;
-  void write_unlogged_marker(SnapshotId snapshot) override;
   [[nodiscard]] DiskClientLog& get_client_log() override { return client_log_; }
   std::vector<StoreCompletion> take_completions() override;
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
@@ -42,7 +39,6 @@ class DiskSnapshotStore final : public SnapshotStore {
 
   std::shared_ptr<Writer> writer_;  ///< Shared with the queued operations.
   BackgroundThread* snapshot_thread_;
-  BackgroundThread* marker_thread_;
   DiskClientLog client_log_;
   DiskShardReader reader_;
 };

@@ -68,13 +68,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunEndKind, {{RunEndKind::suspended, "suspended"},
                                           {RunEndKind::unreadable, "unreadable"}})
 
 void to_json(nlohmann::json& json, const RunEnd& end) {
-  json = {{"kind", end.kind}, {"cause", end.cause}, {"are_all_replies_logged", end.are_all_replies_logged}};
+  json = {{"kind", end.kind}, {"cause", end.cause}};
 }
 
 void from_json(const nlohmann::json& json, RunEnd& end) {
-  end = {.kind = json.at("kind"),
-         .cause = json.at("cause"),
-         .are_all_replies_logged = json.value("are_all_replies_logged", false)};
+  end = {.kind = json.at("kind"), .cause = json.at("cause")};
 }
 
 namespace {

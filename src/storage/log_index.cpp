@@ -17,11 +17,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view log_prefix = "log-";
 
-enum class EntryKind : std::uint8_t { header, latest_file, marker };
+enum class EntryKind : std::uint8_t { header, latest_file };
 
 struct Entry {
   std::uint64_t kind = 0;
-  LogFileName name;  ///< A marker has its snapshot in place of the covering one.
+  LogFileName name;
   std::uint64_t checksum = 0;
 };
 
@@ -31,13 +31,6 @@ constexpr std::size_t entry_size = 32;
 Bytes encode_entry(EntryKind kind, const LogFileName& name) {
   const Bytes fields = encode(static_cast<std::uint64_t>(kind), name);
   return fields + encode(hash_bytes(fields));
-}
-
-void write_entry(const fs::path& run_path, EntryKind kind, const LogFileName& name) {
-  const std::uint64_t index = (2 * std::uint64_t{to_number(name.writer)}) + static_cast<std::uint64_t>(kind);
-  // Without O_DSYNC, an NFS client would write the whole page, with stale entries of other machines.
-  FileDescriptor(run_path / log_index_name, O_WRONLY | O_DSYNC)
-      .write_range(index * entry_size, encode_entry(kind, name));
 }
 
 std::optional<LogFileIndex> decode_index(BytesView contents) {
@@ -51,13 +44,10 @@ std::optional<LogFileIndex> decode_index(BytesView contents) {
       continue;
     }
     const LogFileName name = decode<Entry>(bytes).name;
-    if (bytes == encode_entry(EntryKind::latest_file, name)) {
-      index.latest_files.push_back(name);
-    } else if (bytes == encode_entry(EntryKind::marker, name)) {
-      index.unlogged_marker = std::max(index.unlogged_marker.value_or(0), name.covering_snapshot);
-    } else {
+    if (bytes != encode_entry(EntryKind::latest_file, name)) {
       return std::nullopt;
     }
+    index.latest_files.push_back(name);
   }
   return index;
 }
@@ -113,11 +103,9 @@ std::optional<LogFileIndex> read_log_index(const fs::path& run_path) {
 }
 
 void write_latest_file_entry(const fs::path& run_path, const LogFileName& name) {
-  write_entry(run_path, EntryKind::latest_file, name);
-}
-
-void write_marker_entry(const fs::path& run_path, NodeId writer, SnapshotId snapshot) {
-  write_entry(run_path, EntryKind::marker, {.covering_snapshot = snapshot, .writer = writer});
+  // Without O_DSYNC, an NFS client would write the whole page, with stale entries of other machines.
+  FileDescriptor(run_path / log_index_name, O_WRONLY | O_DSYNC)
+      .write_range(to_number(name.writer) * entry_size, encode_entry(EntryKind::latest_file, name));
 }
 
 }  // namespace lifeline::detail

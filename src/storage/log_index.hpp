@@ -1,5 +1,5 @@
-// run-N/log-index names the client logs of run N and holds its markers, so that a missing log is noticed
-// (R211). Each node id has two entries at fixed offsets, which only its process writes.
+// run-N/log-index names the client logs of run N, so that a missing log is noticed
+// (R211). Each node id has one entry at a fixed offset, which only its process writes.
 //
 // Every function may block, and throws std::system_error if the file system fails.
 #pragma once
@@ -30,8 +30,6 @@ std::vector<LogFileName> list_log_files(const std::filesystem::path& run_path);
 
 struct LogFileIndex {
   std::vector<LogFileName> latest_files;  ///< One for each writer. Each file names its predecessor.
-  /// The run may have answered clients without the log after the start of this snapshot.
-  std::optional<SnapshotId> unlogged_marker;
 };
 
 /// Does not sync the file.
@@ -42,8 +40,7 @@ void sync_log_index(const std::filesystem::path& run_path);
 /// Returns nothing if the file is missing or damaged.
 std::optional<LogFileIndex> read_log_index(const std::filesystem::path& run_path);
 
-// Both return once the entry is durable.
+/// Returns once the entry is durable.
 void write_latest_file_entry(const std::filesystem::path& run_path, const LogFileName& name);
-void write_marker_entry(const std::filesystem::path& run_path, NodeId writer, SnapshotId snapshot);
 
 }  // namespace lifeline::detail

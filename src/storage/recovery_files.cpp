@@ -29,6 +29,11 @@ bool must_have_log_index(const JobDescription& description, std::uint32_t run_nu
           std::ranges::count(description.snapshots, run_number, &SnapshotName::run_number) > 0);
 }
 
+/// After any other end, members without the job directory may found a run of their own.
+bool is_stopped_by_end(const std::optional<RunEnd>& end) {
+  return end && end->kind != RunEndKind::restarting;
+}
+
 /// R67, R211: throws UnreadableJobError if the start from `point` needs more than `approval`.
 void check_approval(const RestartPoint& point, const RestartApproval& approval,
                     const JobDescription& description, bool is_copy) {
@@ -122,44 +127,6 @@ std::uint32_t RecoveryFiles::delete_covered_logs(std::uint32_t run_number,
   return oldest_snapshot.run_number;
 }
 
-void RecoveryFiles::write_unlogged_marker(SnapshotName snapshot, NodeId writer,
-                                          const std::string& problem_fingerprint) const {
-  const fs::path run_path = directory_->get_run_path(snapshot.run_number);
-  write_marker_entry(run_path, writer, snapshot.id);
-  sync_log_index(run_path);
-  directory_->sync_job(problem_fingerprint);
-  directory_->check_run_is_latest(snapshot.run_number);
-}
-
-std::optional<SnapshotName> RecoveryFiles::find_unlogged_marker(std::uint32_t run_number,
-                                                                const LogFileIndex& index) const {
-  if (!index.unlogged_marker ||
-      directory_->read_run_end(run_number).value_or(RunEnd{}).are_all_replies_logged) {
-    return std::nullopt;
-  }
-  return SnapshotName{run_number, *index.unlogged_marker};
-}
-
-bool RecoveryFiles::has_unlogged_replies(std::uint32_t run_number) const {
-  const std::optional<LogFileIndex> index = read_log_index(directory_->get_run_path(run_number));
-  if (!index) {
-    const std::optional<JobDescription> description = directory_->read_description();
-    return description && must_have_log_index(*description, run_number);
-  }
-  const std::vector<SnapshotName> snapshots = catalog_.list_complete_snapshots(run_number);
-  return find_unlogged_marker(run_number, *index) >= (snapshots.empty() ? SnapshotName{} : snapshots.front());
-}
-
-bool RecoveryFiles::may_answer_without_log(std::uint32_t last_run_number) const {
-  const RestartApproval approval = read_restart_approval(*directory_, last_run_number);
-  for (std::uint32_t run = last_run_number; run > approval.run_number; --run) {
-    if (!directory_->has_run_end(run) && has_unlogged_replies(run)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
   for (std::uint32_t run = last_run_number; run > 0; --run) {
     if (!catalog_.list_complete_snapshots(run).empty()) {
@@ -201,7 +168,7 @@ std::vector<std::string> RecoveryFiles::approve_restart(const JobDescription& de
   }
   std::vector<std::string> warnings;
   try {
-    if (RestartPoint point = survey_saved_work(description, approval.run_number, approval);
+    if (RestartPoint point = survey_saved_work(description, approval.run_number);
         approval.covers_snapshot(point.get_origin())) {
       approval.log_losses = std::move(point.log_losses);
       warnings = std::move(point.loss_warnings);
@@ -247,8 +214,7 @@ void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, cons
 }
 
 RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
-                                              std::uint32_t last_run_number,
-                                              const RestartApproval& approval) const {
+                                              std::uint32_t last_run_number) const {
   if (last_run_number > 0) {
     fence_earlier_runs(*directory_);
   }
@@ -261,8 +227,6 @@ RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
       point.log_losses.insert(
           fmt::format("{} is missing or damaged", (run_path.filename() / log_index_name).string()));
     }
-    const bool is_approved = run <= approval.run_number && approval.covers_snapshot(origin);
-    point.loses_unlogged_replies |= index && !is_approved && find_unlogged_marker(run, *index) >= origin;
     add_logs(point, run, index.value_or(LogFileIndex{}));
   }
   for (const std::string& loss : point.log_losses) {
@@ -293,7 +257,7 @@ void RecoveryFiles::add_crashes(RestartPoint& point, std::uint32_t run_number) c
 RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description,
                                                std::uint32_t last_run_number) const {
   const RestartApproval approval = read_restart_approval(*directory_, last_run_number);
-  RestartPoint point = survey_saved_work(description, last_run_number, approval);
+  RestartPoint point = survey_saved_work(description, last_run_number);
   const SnapshotName origin = point.get_origin();
   if (!point.snapshots.empty()) {
     point.description = describe_snapshot(origin);
@@ -303,9 +267,10 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
                  description.directory_inode != read_inode_number(directory_->get_path()));
   point.state.snapshot.is_loss_accepted =
       !point.log_losses.empty() || (approval.accepts_replay_mismatch && approval.snapshot == origin);
-  point.has_detached_predecessor =
-      directory_->read_contacts(description.run_number).value_or(RunContacts{}).has_seed_members &&
-      has_unlogged_replies(description.run_number);
+  if (RunContacts contacts = directory_->read_contacts(description.run_number).value_or(RunContacts{});
+      contacts.has_seed_members && !is_stopped_by_end(directory_->read_run_end(description.run_number))) {
+    point.detached_contacts = std::move(contacts.addresses);
+  }
   for (std::uint32_t run = last_run_number; run > approval.run_number; --run) {
     add_crashes(point, run);
   }

@@ -30,11 +30,9 @@ struct RestartPoint : SnapshotChoice {
   /// Each names a missing or damaged file, without which a start from this point may take back logged
   /// replies.
   std::set<std::string> log_losses;
-  /// A start from this point would take back replies that have no log, and nobody has accepted that.
-  bool loses_unlogged_replies = false;
   std::vector<std::string> loss_warnings;  ///< For the user who has accepted the losses.
-  /// The previous run may still be running, on members that were started with --seed.
-  bool has_detached_predecessor = false;
+  /// The contacts of the previous run, if it may still be running on members that were started with --seed.
+  std::vector<Address> detached_contacts;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
   /// The runs, from that of the snapshot on, in which replicas have exhausted the memory of a process.
   std::size_t exhausted_run_count = 0;
@@ -68,14 +66,6 @@ class RecoveryFiles {
   [[nodiscard]] std::uint32_t delete_covered_logs(std::uint32_t run_number,
                                                   std::uint32_t first_run_number) const;
 
-  /// Throws SupersededError if a later run exists once the marker is durable (R13).
-  void write_unlogged_marker(SnapshotName snapshot, NodeId writer,
-                             const std::string& problem_fingerprint) const;
-  /// Returns whether the run has a marker and no later snapshot, or its marker may be missing. Loads nothing,
-  /// so it trusts each manifest.
-  [[nodiscard]] bool has_unlogged_replies(std::uint32_t run_number) const;
-  /// Returns whether one of runs 1 to `last_run_number` may be alive with a marker that permits replies.
-  [[nodiscard]] bool may_answer_without_log(std::uint32_t last_run_number) const;
   /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
   [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
 
@@ -95,13 +85,9 @@ class RecoveryFiles {
  private:
   /// Fences runs 1 to `last_run_number`, chooses the snapshot, and finds what clients did after it.
   [[nodiscard]] RestartPoint survey_saved_work(const JobDescription& description,
-                                               std::uint32_t last_run_number,
-                                               const RestartApproval& approval) const;
+                                               std::uint32_t last_run_number) const;
   void add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index) const;
   void add_crashes(RestartPoint& point, std::uint32_t run_number) const;
-  /// Returns nothing if the end of the run shows that its marker was only a precaution.
-  [[nodiscard]] std::optional<SnapshotName> find_unlogged_marker(std::uint32_t run_number,
-                                                                 const LogFileIndex& index) const;
   /// Lowers `memory`, which suffices for a snapshot of `first_run_number`, to that of the job's last members.
   void apply_last_member_memory(MemoryLimits& memory, std::uint32_t first_run_number,
                                 std::uint32_t last_run_number) const;

@@ -28,6 +28,12 @@ std::vector<Address> sample_members(const View& view, std::mt19937_64& random_ge
   return addresses;
 }
 
+/// A logged reply follows the job's first snapshot (R202).
+bool may_have_answered_client(const View& view) {
+  return std::ranges::count(view.shards, ShardKind::objects, &ShardConfig::kind) > 0 &&
+         (view.is_private_run || view.restored_snapshot.id > 0 || view.recovery.saved_snapshot > 0);
+}
+
 }  // namespace
 
 RunEnd make_run_end(const View& view) {
@@ -35,11 +41,8 @@ RunEnd make_run_end(const View& view) {
   if (!view.outcome.may_continue) {
     return {.kind = RunEndKind::suspended, .cause = std::move(cause)};
   }
-  // With a shared directory, the founder of the next run compares the markers with the snapshots.
-  if (!view.has_shared_directory() && view.recovery.requested_marker) {
-    RunEnd end = make_blocked_run_end("an earlier state");
-    end.cause = fmt::format("{}, and {}", cause, end.cause);
-    return end;
+  if (view.is_private_run && may_have_answered_client(view)) {
+    return {.kind = RunEndKind::suspended, .cause = std::move(cause)};
   }
   return {.kind = view.are_all_leaving() ? RunEndKind::vacated : RunEndKind::restarting,
           .cause = std::move(cause)};
@@ -50,23 +53,6 @@ bool is_restarting(const View& view) {
          make_run_end(view).kind == RunEndKind::restarting;
 }
 
-RunEnd make_blocked_run_end(std::string_view restart_point) {
-  return {.kind = RunEndKind::blocked,
-          .cause = fmt::format("a restart from {} could take back values that external clients wrote or read "
-                               "while a node with --seed was a member; `lifeline restart` accepts that",
-                               restart_point)};
-}
-
-RunEnd make_detached_run_end(std::string_view restart_point) {
-  RunEnd end = make_blocked_run_end(restart_point);
-  end.cause = fmt::format(
-      "it may still be running on members that were started with --seed, so give one of them as --seed to "
-      "join "
-      "it. If none remains, {}",
-      end.cause);
-  return end;
-}
-
 NodeId find_private_founder(const View& view) {
   const auto founder = std::ranges::min_element(view.members, {}, [&view](const Member& member) {
     return std::tuple(member.is_leaving, !member.process.has_shared_directory,
@@ -74,7 +60,7 @@ NodeId find_private_founder(const View& view) {
   });
   const bool is_private =
       founder != view.members.end() && !founder->is_leaving && !founder->process.has_shared_directory;
-  return is_private ? founder->id : NodeId::none;
+  return is_private && !may_have_answered_client(view) ? founder->id : NodeId::none;
 }
 
 std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {

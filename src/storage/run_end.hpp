@@ -13,14 +13,13 @@ enum class RunEndKind : std::uint8_t {
   suspended,   ///< On request. The run's nodes exit, and a node that starts later resumes the job.
   vacated,     ///< The run has no staying member. Any node resumes the job.
   restarting,  ///< The staying members are founding the next run.
-  blocked,     ///< A new run would take back replies that have no log. It needs `lifeline restart`.
+  blocked,     ///< Release 0.3.0 found a restart marker. The job needs `lifeline restart`.
   unreadable,  ///< The founder could not read the saved work. A node that starts later tries again.
 };
 
 struct RunEnd {
   RunEndKind kind = RunEndKind::suspended;
   std::string cause;
-  bool are_all_replies_logged = false;  ///< Any marker in the run's log index was only a precaution.
 };
 
 /// Requires a view that has ended in a state that is not final.
@@ -29,13 +28,8 @@ RunEnd make_run_end(const View& view);
 /// True if `view` has ended, and its staying members go on to a new run.
 bool is_restarting(const View& view);
 
-/// `restart_point` is "the root tasks" or names a snapshot.
-RunEnd make_blocked_run_end(std::string_view restart_point);
-
-/// Like make_blocked_run_end, if the previous run may continue on members without the job directory.
-RunEnd make_detached_run_end(std::string_view restart_point);
-
 /// Returns the member that founds the next run because no staying member has the job directory, or `none`.
+/// R214: that run starts from the root tasks, so there is none if a client may have been answered.
 NodeId find_private_founder(const View& view);
 
 /// Returns the addresses of up to 16 random members. Leaving members are included only if no other remains.

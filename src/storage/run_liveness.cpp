@@ -90,8 +90,9 @@ bool RunLiveness::is_dead(bool are_all_contacts_absent, Duration default_recover
 }
 
 bool RunLiveness::have_members_exited() const {
-  // A founder that is still loading lists no address.
-  return contacts_ && !contacts_->addresses.empty() && get_silence() >= contact_refresh_interval * 3 / 2;
+  // A founder that is still loading lists no address. Members with --seed hold no lock, and may be unlisted.
+  return contacts_ && !contacts_->addresses.empty() && !contacts_->has_seed_members &&
+         get_silence() >= contact_refresh_interval * 3 / 2;
 }
 
 bool RunLiveness::has_start_failed(unsigned failed_start_count) const {

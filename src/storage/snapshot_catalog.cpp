@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using SnapshotSet = std::set<SnapshotName, std::greater<>>;
 
-constexpr std::string_view snapshot_prefix = "snapshot-";
 constexpr std::size_t kept_snapshot_count = 2;
 
 [[noreturn]] void throw_unreadable_work(std::string_view cause) {
@@ -73,7 +72,7 @@ std::string describe_snapshot(SnapshotName snapshot) {
 }
 
 fs::path SnapshotCatalog::get_snapshot_path(SnapshotName snapshot) const {
-  return directory_->get_run_path(snapshot.run_number) / fmt::format("{}{}", snapshot_prefix, snapshot.id);
+  return detail::get_snapshot_path(directory_->get_run_path(snapshot.run_number), snapshot.id);
 }
 
 bool SnapshotCatalog::has_manifest(SnapshotName snapshot) const {

@@ -19,6 +19,13 @@ namespace fs = std::filesystem;
 constexpr std::string_view node_file_prefix = "node-";
 constexpr std::string_view suspect_prefix = "suspect-";
 
+/// `snapshot_path` is the directory of `snapshot`.
+fs::path get_extent_path(const fs::path& snapshot_path, SnapshotId snapshot, const FileExtent& extent) {
+  return extent.snapshot == snapshot
+             ? get_node_file_path(snapshot_path, extent.writer)
+             : snapshot_path / fmt::format("base-{}-{}", extent.snapshot, to_number(extent.writer));
+}
+
 /// Calls `parse` and adds the file's name to a DecodeError.
 template <typename Parse>
 void parse_file(const fs::path& path, const Parse& parse) {
@@ -31,6 +38,10 @@ void parse_file(const fs::path& path, const Parse& parse) {
 
 }  // namespace
 
+fs::path get_snapshot_path(const fs::path& run_path, SnapshotId snapshot) {
+  return run_path / fmt::format("{}{}", snapshot_prefix, snapshot);
+}
+
 fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {
   return snapshot_path / fmt::format("{}{}", node_file_prefix, to_number(writer));
 }
@@ -41,9 +52,12 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
   std::vector<std::uint64_t> writers = list_numbered_entries(snapshot_path, node_file_prefix);
   std::ranges::sort(writers);
   for (const SavedShard& shard : manifest.shards) {
-    if (!std::ranges::binary_search(writers, to_number(shard.section.writer))) {
-      throw std::runtime_error(fmt::format("{} is missing; all nodes must share this directory",
-                                           get_node_file_path(snapshot_path, shard.section.writer).string()));
+    for (const FileExtent& extent : shard.extents) {
+      if (extent.snapshot == manifest.id && !std::ranges::binary_search(writers, to_number(extent.writer))) {
+        throw std::runtime_error(
+            fmt::format("{} is missing; all nodes without --seed must share this directory",
+                        get_node_file_path(snapshot_path, extent.writer).string()));
+      }
     }
   }
   sync_path(snapshot_path);
@@ -73,7 +87,8 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
           upgrade_manifest(reader.version_1_manifest_.emplace(decode<Version1Manifest>(records[1])));
       reader.key_version_ = KeyVersion::version_1;
     } else {
-      reader.manifest_ = decode<SnapshotManifest>(records[1]);
+      reader.manifest_ = version < 4 ? upgrade_manifest(decode<Version2Manifest>(records[1]))
+                                     : decode<SnapshotManifest>(records[1]);
       reader.unix_time_ns_ = decode<std::uint64_t>(records[2]);
     }
     if (version >= 3) {
@@ -83,48 +98,53 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
   return reader;
 }
 
-fs::path SnapshotReader::get_file_path(const SavedShard& shard) const {
-  return version_1_manifest_ ? path_ / fmt::format("shard-{}", to_number(shard.id))
-                             : get_node_file_path(path_, shard.section.writer);
+fs::path SnapshotReader::get_file_path(ShardId shard, const FileExtent& extent) const {
+  if (version_1_manifest_) {
+    return path_ / fmt::format("shard-{}", to_number(shard));
+  }
+  return get_extent_path(path_, manifest_.id, extent);
 }
 
-void SnapshotReader::read_records(const SavedShard& shard, const std::function<void(Bytes)>& consume) const {
-  const fs::path path = get_file_path(shard);
+void SnapshotReader::read_extent(ShardId shard, const FileExtent& extent,
+                                 const std::function<void(Bytes)>& consume) const {
+  const fs::path path = get_file_path(shard, extent);
   if (!has_shared_file(path)) {
     throw DecodeError("the file is missing");
   }
-  SectionReader section(path, shard.section.offset,
-                        version_1_manifest_ ? fs::file_size(path) : shard.section.size);
-  RecordDecoder decoder([&section](std::uint64_t size) { return section.read_bytes(size); });
-  const ShardHeader expected_header{.run_id = manifest_.run_id, .snapshot = manifest_.id, .shard = shard.id};
-  if (decoder.read_record() != encode(expected_header)) {
-    throw DecodeError("it belongs to another snapshot");
-  }
-  std::size_t piece_count = 0;
-  for (; const std::optional<BytesView> record = decoder.read_record(); ++piece_count) {
-    consume(Bytes(*record));
-  }
-  if (piece_count == 0 || !section.is_at_end()) {
-    throw DecodeError(fmt::format("shard {} ends too early", to_number(shard.id)));
+  SectionReader reader(path, extent.offset, version_1_manifest_ ? fs::file_size(path) : extent.size);
+  const ShardHeader expected_header{.run_id = manifest_.run_id, .snapshot = extent.snapshot, .shard = shard};
+  for (std::size_t section_count = 0; section_count == 0 || !reader.is_at_end(); ++section_count) {
+    RecordDecoder decoder([&reader](std::uint64_t size) { return reader.read_bytes(size); });
+    if (decoder.read_record() != encode(expected_header)) {
+      throw DecodeError("it belongs to another snapshot");
+    }
+    std::size_t piece_count = 0;
+    for (; const std::optional<BytesView> record = decoder.read_record(); ++piece_count) {
+      consume(Bytes(*record));
+    }
+    if (piece_count == 0) {
+      throw DecodeError(fmt::format("shard {} ends too early", to_number(shard)));
+    }
   }
 }
 
 void SnapshotReader::read_shard(ShardId id, const std::function<void(Bytes)>& consume) const {
   const auto entry = std::ranges::lower_bound(manifest_.shards, id, {}, &SavedShard::id);
-  if (entry == manifest_.shards.end() || entry->id != id) {
+  if (entry == manifest_.shards.end() || entry->id != id || entry->extents.empty()) {
     throw DecodeError(fmt::format("{}: it has no shard {}", manifest_name, to_number(id)));
   }
-  const SavedShard& shard = *entry;
-  parse_file(get_file_path(shard), [&] {
-    if (!version_1_manifest_) {
-      return read_records(shard, consume);
-    }
-    std::vector<Bytes> pieces;
-    read_records(shard, [&pieces](Bytes piece) { pieces.push_back(std::move(piece)); });
-    for (Bytes& piece : upgrade_shard(*version_1_manifest_, shard.id, std::move(pieces))) {
-      consume(std::move(piece));
-    }
-  });
+  for (const FileExtent& extent : entry->extents) {
+    parse_file(get_file_path(id, extent), [&] {
+      if (!version_1_manifest_) {
+        return read_extent(id, extent, consume);
+      }
+      std::vector<Bytes> pieces;
+      read_extent(id, extent, [&pieces](Bytes piece) { pieces.push_back(std::move(piece)); });
+      for (Bytes& piece : upgrade_shard(*version_1_manifest_, id, std::move(pieces))) {
+        consume(std::move(piece));
+      }
+    });
+  }
 }
 
 void SnapshotReader::check_files() {
@@ -132,14 +152,16 @@ void SnapshotReader::check_files() {
   std::map<fs::path, std::uint64_t> required_sizes;
   for (SavedShard& shard : manifest_.shards) {
     if (version_1_manifest_) {
-      read_shard(shard.id, [&shard](const Bytes& piece) { shard.section.size += piece.size(); });
+      read_shard(shard.id, [&shard](const Bytes& piece) { shard.size.overhead_bytes += piece.size(); });
       continue;
     }
     if (std::ranges::count(suspects, to_number(shard.id)) > 0) {
       read_shard(shard.id, [](const Bytes& /*piece*/) {});
     }
-    std::uint64_t& size = required_sizes[get_file_path(shard)];
-    size = std::max(size, shard.section.offset + shard.section.size);
+    for (const FileExtent& extent : shard.extents) {
+      std::uint64_t& size = required_sizes[get_file_path(shard.id, extent)];
+      size = std::max(size, extent.offset + extent.size);
+    }
   }
   for (const auto& [path, required_size] : required_sizes) {
     if (!fs::exists(path) || fs::file_size(path) < required_size) {

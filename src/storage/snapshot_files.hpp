@@ -1,7 +1,7 @@
 // The files of one snapshot, which docs/snapshots.md specifies.
 //
-//   node-ID     the shards that this node wrote, each as one section with the format of a record file
-//   manifest    names the section of every shard
+//   node-ID     the sections that this node wrote, each with the format of a record file
+//   manifest    names the extents of every shard
 //   suspect-I   a node could not load shard I, so a founder verifies it
 #pragma once
 
@@ -14,7 +14,9 @@
 namespace lifeline::detail {
 
 inline constexpr const char* manifest_name = "manifest";
+inline constexpr std::string_view snapshot_prefix = "snapshot-";
 
+std::filesystem::path get_snapshot_path(const std::filesystem::path& run_path, SnapshotId snapshot);
 std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_path, NodeId writer);
 
 /// Makes the snapshot of the job that this process serves durable, except for the name of its directory.
@@ -47,8 +49,8 @@ class SnapshotReader {
   void check_files();
 
  private:
-  [[nodiscard]] std::filesystem::path get_file_path(const SavedShard& shard) const;
-  void read_records(const SavedShard& shard, const std::function<void(Bytes)>& consume) const;
+  [[nodiscard]] std::filesystem::path get_file_path(ShardId shard, const FileExtent& extent) const;
+  void read_extent(ShardId shard, const FileExtent& extent, const std::function<void(Bytes)>& consume) const;
 
   std::filesystem::path path_;
   std::string problem_fingerprint_;

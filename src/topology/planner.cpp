@@ -232,6 +232,16 @@ void remove_finished_leavers(View& next, const View& view, const std::set<NodeId
   std::unordered_set<NodeId> needed_nodes(view.voters.begin(), view.voters.end());
   needed_nodes.insert(next.voters.begin(), next.voters.end());
   needed_nodes.insert(standby_leavers.begin(), standby_leavers.end());
+  // R213: members without the job directory need a writer for their last snapshots.
+  if (const Member* holder = next.find_directory_holder();
+      holder != nullptr && holder->is_leaving && next.has_seed_member() &&
+      (view.is_evacuating() || view.is_stopping() || next.are_all_leaving())) {
+    for (const Member& member : next.members) {
+      if (member.process.has_shared_directory) {
+        needed_nodes.insert(member.id);
+      }
+    }
+  }
   for (const ShardConfig& shard : next.shards) {
     needed_nodes.insert(shard.replicas.begin(), shard.replicas.end());
     for (const Learner& learner : shard.learners) {
@@ -363,7 +373,8 @@ View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,
                   .shards = restored.shards,
                   .next_shard_id = restored.next_shard_id,
                   .deleted_totals = restored.deleted_totals,
-                  .restored_snapshot = restored.snapshot};
+                  .restored_snapshot = restored.snapshot,
+                  .is_private_run = !founder.has_shared_directory};
   for (ShardConfig& shard : empty_view.shards) {
     shard.version = 1;
     shard.is_unloaded = true;

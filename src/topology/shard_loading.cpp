@@ -52,7 +52,7 @@ using Loaders = std::map<NodeId, Loader>;
 Loaders update_loaders(View& view) {
   Loaders loaders;
   for (const Member& member : view.members) {
-    if (!member.is_leaving && member.process.has_shared_directory) {
+    if (!member.is_leaving) {
       // One member may exceed the mean share, or the last shards would fit nowhere.
       loaders[member.id].free_bytes = static_cast<std::int64_t>(member.process.memory_limit_bytes / 8 * 7);
     }
@@ -125,7 +125,7 @@ ShardConfig* find_unloaded_task_shard(View& view, const Member& member) {
            (get_required_limit(other.memory_bytes) <= member.process.memory_limit_bytes ||
             is_comparable(member.process.memory_limit_bytes, view.restored_snapshot.member_memory.max_bytes));
   });
-  return shard != view.shards.end() && member.process.has_shared_directory ? &*shard : nullptr;
+  return shard != view.shards.end() ? &*shard : nullptr;
 }
 
 void assign_loaders(View& view, std::uint32_t replica_count) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <ranges>
 #include <string_view>
 
@@ -36,9 +35,6 @@ class Environment {
 
   /// Keeps one thread runnable for `duration`, so that read_usage() shows the CPU share of an idle process.
   virtual void start_cpu_load(Duration /*duration*/) {}
-
-  /// Returns the start of the latest read of the shared job directory that found no later run (R116).
-  [[nodiscard]] virtual std::optional<Time> find_directory_check_time() const { return std::nullopt; }
 
   /// Records an entry of the event log, such as "joined". `detail` is free text and may be empty.
   virtual void log_event(std::string_view event, std::string_view detail) = 0;

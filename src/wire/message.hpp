@@ -46,6 +46,10 @@ enum class MessageType : std::uint8_t {
   snapshot_wave_request = 48,
   snapshot_wave_reply,
   capture_receipt,
+  storage_request,
+  storage_reply,
+  storage_probe,
+  storage_probe_reply,
   // keys
   key_data = 56,
   key_receipt,

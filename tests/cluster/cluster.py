@@ -86,6 +86,24 @@ class Cluster:
         self.wait_for_tasks(nodes)
         return nodes
 
+    def start_job_without_directory(self, *arguments: object, worker_count: int) -> list[Process]:
+        """Return two members with --seed, whose founder has left. Only the second has workers.
+
+        The job cannot save a snapshot, and `job_directory` becomes the directory of the first member.
+        """
+        founder = self.start_node(*arguments, worker_count=0)
+        founder.wait_for_event("founded")
+        options = ["--token-file", self.job_directory / "token", "--seed"]
+        first = self.start_node("--job-dir", "first", *options, founder.get_address(), worker_count=0)
+        self.wait_for_members([founder, first])
+        self.remove_nodes([founder])
+        self.job_directory = self.directory / "first"
+        second = self.start_node(
+            "--job-dir", "second", *options, first.get_address(), worker_count=worker_count
+        )
+        second.wait_for_event("joined")
+        return [first, second]
+
     def get_status(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Document | None:
         """Return the output of `lifeline status --json`, or None if the command fails."""
         command = [str(BIN_DIRECTORY / "lifeline"), "status", "--json", "--job-dir", str(self.job_directory)]

@@ -49,13 +49,41 @@ class SnapshotContents:
     object_types: set[int] = field(default_factory=set)
 
 
-def read_records(path: Path, offset: int = 0) -> list[Reader]:
-    reader = Reader(path.read_bytes()[offset + HEADER_SIZE:])
+def read_section(reader: Reader) -> list[Reader]:
+    reader.read_raw(HEADER_SIZE)
     records = []
     while (length := reader.read_integer()) != TRAILER_LENGTH:
         reader.read_integer()
         records.append(Reader(reader.read_raw(length)))
+    reader.read_integer()
     return records
+
+
+def read_records(path: Path) -> list[Reader]:
+    return read_section(Reader(path.read_bytes()))
+
+
+def read_extent(path_prefix: Path, manifest: Reader, shard: int) -> list[Reader]:
+    """Consume the writer, the offset and the size of an extent, and return its pieces."""
+    path = Path(f"{path_prefix}-{manifest.read_integer(4)}")
+    offset, size = manifest.read_integer(), manifest.read_integer()
+    reader, pieces = Reader(path.read_bytes()[offset:offset + size]), []
+    while reader.data:
+        header, *records = read_section(reader)
+        assert Reader(header.data[16:]).read_integer(4) == shard
+        pieces += records
+    return pieces
+
+
+def read_pieces(directory: Path, manifest: Reader, shard: int, version: int) -> list[Reader]:
+    if version < 4:
+        return read_extent(directory / "node", manifest, shard)
+    pieces = []
+    for _ in range(manifest.read_count()):
+        snapshot = manifest.read_integer()
+        prefix = "node" if directory.name == f"snapshot-{snapshot}" else f"base-{snapshot}"
+        pieces += read_extent(directory / prefix, manifest, shard)
+    return pieces
 
 
 def skip_channel_counts(record: Reader) -> None:
@@ -147,10 +175,8 @@ def read_shards(directory: Path, manifest: Reader, contents: SnapshotContents) -
     for _ in range(manifest.read_count()):
         shard = manifest.read_integer(4)
         kinds[shard] = manifest.read_integer(1)
-        path = directory / f"node-{manifest.read_integer(4)}"
-        header, *records = read_records(path, offset=manifest.read_integer())
-        manifest.read_raw(28)
-        assert Reader(header.data[16:]).read_integer(4) == shard
+        records = read_pieces(directory, manifest, shard, contents.version)
+        manifest.read_raw(20)
         outbox_items += read_outboxes(records)
         (read_task_shard if kinds[shard] == TASK_SHARD_KIND else read_object_shard)(records, contents)
     for target, payload in outbox_items:

@@ -137,19 +137,9 @@ def test_output_of_a_child_that_ends_before_the_notice_does_not_count(cluster, a
     assert (document["state"], document["result"]) == ("finished", 1)
 
 
-def start_job_without_snapshots(cluster, *arguments):
-    """Return the founder and a member that joins through --seed, which disables snapshots."""
-    founder = cluster.start_node(*arguments, worker_count=0)
-    founder.wait_for_event("founded")
-    seed_arguments = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
-    member = cluster.start_node("--job-dir", "private", *seed_arguments, worker_count=2)
-    cluster.wait_for_members([founder, member])
-    return founder, member
-
-
 @pytest.mark.parametrize("mode", ["count", "throw", "table", "propose"])
 def test_interrupt_that_cannot_save_repeats_the_tasks_of_killed_children(cluster, log_path, mode):
-    _, member = start_job_without_snapshots(cluster, mode, 4, 1500, log_path)
+    _, member = cluster.start_job_without_directory(mode, 4, 1500, log_path, worker_count=2)
     wait_for_children(member)
     os.killpg(member.pid, signal.SIGINT)
     assert cluster.wait_for_result()["result"] == 4
@@ -158,8 +148,9 @@ def test_interrupt_that_cannot_save_repeats_the_tasks_of_killed_children(cluster
 @pytest.mark.parametrize("mode", ["report", "throwing-report"])
 def test_interrupt_that_cannot_save_repeats_the_report_of_a_killed_child(cluster, mode):
     cluster.program = "child-output-search"
-    founder, _ = start_job_without_snapshots(cluster, mode, "mkdir first || exec echo 1; sleep 600")
-    wait_for_children(founder, 1)
-    os.killpg(founder.pid, signal.SIGINT)
+    command = "mkdir once || exec echo 1; sleep 600"
+    coordinator, _ = cluster.start_job_without_directory(mode, command, worker_count=2)
+    wait_for_children(coordinator, 1)
+    os.killpg(coordinator.pid, signal.SIGINT)
     document = cluster.wait_for_result()
     assert (document["state"], document["result"]) == ("finished", 1)

@@ -287,7 +287,8 @@ def test_launchers_on_several_machines_share_one_schedule(cluster):
         for launcher in cluster.processes:
             assert_exact_output(launcher)
     exits = [read_process_log(Path(cluster.directory, host), "exit") for host in hosts]
-    assert [[event["instance"] for event in events] for events in exits] == [[0, 4], [1], [2], [3], []]
+    instances = [{event["instance"] for event in events} for events in exits]
+    assert instances == [{None, 0, 4}, {1}, {2}, {3}, set()]  # The storage node is no instance.
     assert all(event["exit_code"] == 0 for events in exits for event in events)
 
 

@@ -162,19 +162,21 @@ def test_launcher_finishes_a_job_whose_nodes_all_crash(cluster):
 
 
 @pytest.mark.parametrize("keeps_founder", [False, True])
-def test_nodes_with_seeds_restart_from_the_root_tasks(cluster, keeps_founder):
+def test_nodes_with_seeds_restart_after_the_loss_of_a_shard(cluster, keeps_founder):
+    """Without the founder, they start from the root tasks."""
     [founder] = cluster.start_busy_nodes(1, "--replicas", 1, *JOB)
     nodes, seed_options = start_seeded_nodes(cluster, founder, 3 if keeps_founder else 4)
     waiter = cluster.start_process("lifeline", "wait", *seed_options)
-    process = cluster.run_tool("snapshot")
-    process.assert_exit_code(1)
-    assert "--seed" in process.read_stderr()
-    assert "no snapshots are taken" in cluster.run_tool("status").read_stdout()
+    cluster.run_tool("snapshot").assert_exit_code(0)
     if keeps_founder:
         nodes.append(founder)
     else:
         cluster.signal_nodes([founder], signal.SIGTERM)
         founder.assert_exit_code(0)
+        process = cluster.run_tool("snapshot")
+        process.assert_exit_code(1)
+        assert "no member has the job directory" in process.read_stderr()
+        assert "no snapshots are taken" in cluster.run_tool("status").read_stdout()
     [victim] = get_non_voters(cluster, nodes)
     cluster.kill_nodes([victim])
     nodes.remove(victim)
@@ -182,7 +184,8 @@ def test_nodes_with_seeds_restart_from_the_root_tasks(cluster, keeps_founder):
         node.assert_exit_code(0)
     document = json.loads(waiter.read_stdout())
     assert (document["result"], document["statistics"]["run_count"]) == (SMALL_TREE.get_result(), 2)
-    assert len(get_restart_messages(nodes)) == 1
+    (message,) = get_restart_messages(nodes)
+    assert ("from snapshot" if keeps_founder else "from the root tasks") in message
     assert all(node.read_events("finished")[0]["task_count"] > 0 for node in nodes)
 
 

@@ -222,10 +222,6 @@ def test_run_on_seed_members_survives_a_restart_on_the_abandoned_directory(clust
         node = successor
     cluster.signal_nodes([node], signal.SIGSTOP)  # So that the run does not finish meanwhile.
     (part_path,) = project.list_parts()
-    refused_node = cluster.start_node()
-    refused_node.assert_exit_code(75)
-    assert "may still be running on members that were started with --seed" in refused_node.read_stderr()
-    project.run_tool("restart").assert_exit_code(0)
     project.assert_exact_answer(project.resume_job())
     assert part_path.exists()
     node.send_signal(signal.SIGCONT)

@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import subprocess
 
 import pytest
 
@@ -106,23 +105,19 @@ def test_same_command_takes_over_in_a_moved_job_directory(cluster, slurm):
     wait_until(lambda: "2 running" in submitter.read_stderr(), "the takeover")
 
 
-def suspend_node_with_unsaved_update(cluster, search, slurm, job_count):
+def suspend_member(cluster, search, slurm, job_count):
     """Return the nodes of the search, which stand for the first `job_count` Slurm jobs."""
     slurm.start_submitter(JOB_OPTION)
     wait_for_full_allocation(slurm)
-    nodes = search.start_job(1)
-    # With such a member, the update has no log.
-    seed_options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
-    nodes += cluster.start_busy_nodes(1, *seed_options, "--job-dir", "private")
-    client_command = [BIN_DIRECTORY / "lifeline", "client", "--job-dir", cluster.job_directory]
-    subprocess.run(client_command, input=b'{"op": "create", "name": "x", "value": 1}\n', check=True)
-    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    # The long lease keeps the stopped node a member, whose replicas the run may need.
+    nodes = search.start_job(3, "--lease-ms", 120_000)
+    cluster.signal_nodes(nodes[-1:], signal.SIGSTOP)
     slurm.end_jobs(job_count, "SUSPENDED")
     return nodes
 
 
 def test_suspended_job_outlasts_the_exits_of_new_nodes(cluster, search, slurm):
-    suspend_node_with_unsaved_update(cluster, search, slurm, 1)
+    suspend_member(cluster, search, slurm, 1)
     for job_count in range(3, 8):  # The first exit may follow progress, and then does not count.
         slurm.end_jobs(1, "FAILED")
         wait_until(lambda: len(slurm.read_state()["jobs"]) == job_count, "a replacement", timeout_s=30)
@@ -131,7 +126,7 @@ def test_suspended_job_outlasts_the_exits_of_new_nodes(cluster, search, slurm):
 
 
 def test_suspended_job_outlasts_a_lower_node_limit(cluster, search, slurm):
-    suspend_node_with_unsaved_update(cluster, search, slurm, 2)
+    suspend_member(cluster, search, slurm, 2)
     slurm.stop_submitters()
     slurm.max_node_count = 1
     slurm.start_submitter(JOB_OPTION)
@@ -140,8 +135,8 @@ def test_suspended_job_outlasts_a_lower_node_limit(cluster, search, slurm):
     cluster.kill_processes()
 
 
-def test_suspended_job_with_unsaved_updates_of_a_client_is_not_cancelled(cluster, search, slurm):
-    nodes = suspend_node_with_unsaved_update(cluster, search, slurm, 1)
+def test_suspended_job_of_a_silent_member_is_not_cancelled(cluster, search, slurm):
+    nodes = suspend_member(cluster, search, slurm, 1)
     slurm.wait_for_calls("squeue", 8)
     assert slurm.read_state()["jobs"][0]["state"] == "SUSPENDED"
     cluster.signal_nodes(nodes, signal.SIGCONT)  # The run then has no silent member.

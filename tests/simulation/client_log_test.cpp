@@ -354,27 +354,6 @@ TEST_P(ClientLogs, R205PreviousSnapshotAndItsLogReplaceADamagedOne) {
   restart_and_increment();
 }
 
-TEST_P(ClientLogs, R206UnloggedRepliesNeedTheRestartCommandUntilASnapshotIsSaved) {
-  start_single_shard(3);
-  write_unsaved_value();
-  const CallPointer call = start_increment();
-  ASSERT_TRUE(stays_pending(call));
-  Process& seed_member = get_cluster().start_process({.has_shared_directory = false});
-  EXPECT_EQ(wait_for_result(call), encode(5L));
-  EXPECT_TRUE(get_directory().needs_restart_command());
-  run_call(1, Opcode::create, encode(7L));
-  get_faults().reclaim_processes({&seed_member});
-  get_cluster().run_for(1s);
-  const CallPointer read = start_call_of_new_client(1, Opcode::read);
-  EXPECT_TRUE(stays_pending(read));
-  get_disk() = {};
-  EXPECT_EQ(wait_for_result(read), encode(7L));
-  EXPECT_FALSE(get_directory().needs_restart_command());
-  EXPECT_EQ(wait_for_result(start_increment()), encode(6L));
-  kill_all_and_restart();
-  EXPECT_EQ(run_call(0, Opcode::read), encode(7L));
-}
-
 TEST_P(ClientLogs, R207PendingCallsTakeEffectOnceAndInOrder) {
   start_run(3, 60s);
   create_counters();
@@ -394,10 +373,11 @@ TEST_P(ClientLogs, R207PendingCallsTakeEffectOnceAndInOrder) {
 
 TEST_P(ClientLogs, R207PendingCallFailsByNameAfterAnAcceptedLoss) {
   start_single_shard(3);
-  get_cluster().start_process({.has_shared_directory = false});
+  get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
   get_cluster().run_for(1s);
   wait_for_result(start_increment());
   const CallPointer call = start_increment();
+  get_directory().delete_logs();
   kill_all_and_restart();
   wait_until([&] { return call->is_done != 0; });
   EXPECT_EQ(call->status, CallStatus::unknown_session);

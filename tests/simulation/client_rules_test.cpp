@@ -4,7 +4,6 @@
 
 #include "core/check.hpp"
 #include "membership/messages.hpp"
-#include "objects/majority_guard.hpp"
 #include "objects/messages.hpp"
 #include "scenario.hpp"
 
@@ -245,22 +244,6 @@ TEST_P(ClientRules, R80MinorityStopsAnsweringBeforeAShortenedLeaseEnds) {
   get_cluster().run_for(5s);
   EXPECT_EQ(call->is_done, 0U);
   EXPECT_EQ(wait_for_call(call, 20s)->result, encode(0L));
-}
-
-TEST_P(ClientRules, R116ClientsWaitUntilSomeVoterReadsTheDirectory) {
-  start_run(9, 40s);
-  get_cluster().start_process({.has_shared_directory = false});
-  get_cluster().run_for(1s);
-  create_counter();
-  for (const Member& member : get_view().members) {
-    get_cluster().get_process(member.id).set_directory_readable(false);
-  }
-  get_cluster().run_for(directory_lease * 9 / 8);
-  const CallPointer call = start_increment();
-  get_cluster().run_for(5s);
-  EXPECT_EQ(call->is_done, 0U);
-  get_cluster().get_process(get_view().voters.back()).set_directory_readable(true);
-  EXPECT_EQ(wait_for_call(call, 1s)->result, encode(0L));
 }
 
 TEST_P(ClientRules, R83AllocationThatFailsOnOneReplicaFailsOnAll) {

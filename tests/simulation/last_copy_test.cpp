@@ -423,14 +423,11 @@ TEST_P(LastCopy, R30CrashDuringARejectingPartitionLosesNoQuorum) {
 }
 
 TEST_P(LastCopy, R30CrashDuringALongRejectingPartitionLosesNoQuorum) {
-  for (const bool has_unlogged_replies : {true, false}) {
-    if (has_unlogged_replies) {
+  for (const bool has_seed_member : {true, false}) {
+    if (has_seed_member) {
       start_run_with_clients(5, 12s);
-      Process& seed_member = get_cluster().start_process({.has_shared_directory = false});
-      wait_until([&] { return get_view().recovery.synced_marker.has_value(); });
-      get_directory().get_conditions().fails_shard_writes = true;
-      get_faults().announce_leaves({&seed_member});
-      wait_until([&] { return !seed_member.is_alive(); });
+      get_cluster().start_process({.has_shared_directory = false});
+      get_cluster().run_for(100ms);
     } else {
       get_directory() = JobDirectory();
       start_run(5, 12s);

@@ -60,6 +60,18 @@ TEST_P(KillsOfAllNodes, TakeBackNoReply) {
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("client_log_replayed"));
 }
 
+TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
+  const std::uint64_t seed_count = is_sanitized() ? 5 : 75;
+  const SweepSummary summary =
+      sweep_seeds(1 + GetParam() * seed_count, seed_count, 1, [](std::uint64_t seed) {
+        return run_random_simulation(seed, {.has_kills = true, .has_seed_members = true});
+      });
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+  for (const char* branch : {"remote_records_written", "remote_manifest_written", "remote_shard_read"}) {
+    EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains(branch)) << branch;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
 
 TEST(FinishedRounds, PassAllChecks) {

@@ -43,31 +43,6 @@ TEST_P(RecoveryRules, R12EvictedBackupReturnsAsOnlyReplica) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(RecoveryRules, R13MarkerIsRecordedOnlyOnceItIsDurable) {
-  start_run(7);
-  get_directory().get_conditions().failure_probability = 1;
-  // This is the report of a shard that is about to answer an external client.
-  const Process& reporter = *get_cluster().get_live_processes().back();
-  const MessageHeader header{.type = Report::type,
-                             .run_id = get_view().run_id,
-                             .sender = reporter.get_id(),
-                             .recipient = get_coordinator().get_id(),
-                             .epoch = get_view().epoch};
-  get_coordinator().on_packet(
-      {.source = reporter.get_endpoint(),
-       .message = encode(header, Report{.recovery = RecoveryState{.requested_marker = 0}})});
-  wait_until([&] { return get_view().recovery.requested_marker.has_value(); });
-  get_cluster().run_for(3s);
-  EXPECT_EQ(get_view().recovery.synced_marker, std::nullopt);
-
-  get_faults().crash_processes({&get_cluster().get_process(get_view().find_directory_holder()->id)},
-                               CloseMode::reset);
-  get_directory().get_conditions().failure_probability = 0;
-  wait_until([&] { return get_view().recovery.synced_marker.has_value(); });
-  EXPECT_EQ(get_directory().get_marker(), 0);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
 TEST_P(RecoveryRules, WaveCompletesWithinALeaseAfterManyLostReplies) {
   start_run(3, 30s);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },

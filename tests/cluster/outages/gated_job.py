@@ -28,7 +28,7 @@ class GatedJob:
         self.client = None
         cluster.program = "gated-search"
 
-    def start_nodes(self, node_count):
+    def start_nodes(self, node_count, *arguments):
         self.cluster.command_prefix = [
             "env",
             f"LD_PRELOAD={BIN_DIRECTORY / 'libslow-storage.so'}",
@@ -37,12 +37,12 @@ class GatedJob:
         ] * bool(self.faulty_path_text)
         options = ["--default-problem", "--snapshot-interval-s", 3600, "--recovery-timeout-s", 6]
         options += ["--leave-timeout-ms", 3000, "--checkpoint-interval-ms", 50]
-        nodes = self.cluster.start_nodes(node_count, *options, worker_count=1)
+        nodes = self.cluster.start_nodes(node_count, *options, *arguments, worker_count=1)
         self.cluster.command_prefix = []
         return nodes
 
-    def start_job(self, node_count, expected_gate=0):
-        nodes = self.start_nodes(node_count)
+    def start_job(self, node_count, *arguments, expected_gate=0):
+        nodes = self.start_nodes(node_count, *arguments)
         self.cluster.wait_for_stable_members(nodes)
         self.client = LineClient(self.cluster, "--job-dir", self.cluster.job_directory, "--timeout-s", 120)
         wait_until(lambda: self.read_values(["gate"]) == {"gate": expected_gate}, "the register `gate`")

@@ -41,14 +41,9 @@ def test_survivors_do_not_restart_past_a_write(cluster, search, start_client, ha
     cluster.wait_for_status(lambda status: all(node["is_voter"] for node in status["nodes"]), "five voters")
     start_client().run_operation("create", "x", value=1)
     cluster.kill_nodes([nodes.pop()])
-    if has_shared_directory:
-        status = cluster.wait_for_status(lambda status: status["run_count"] > 1, "a new run")
-        assert start_client().run_operation("read", "x") == 1
-        search.finish_job(run_count=status["run_count"])
-    else:
-        for node in nodes:
-            node.assert_exit_code(75)
-            assert "client" in node.read_stderr()
+    status = cluster.wait_for_status(lambda status: status["run_count"] > 1, "a new run")
+    assert start_client().run_operation("read", "x") == 1
+    search.finish_job(run_count=status["run_count"])
 
 
 def test_superseded_run_serves_no_client(cluster, search, start_client):

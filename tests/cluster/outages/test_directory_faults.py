@@ -11,8 +11,6 @@ from known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_iss
 
 from processes import BIN_DIRECTORY, wait_until
 
-DIRECTORY_LEASE_S = 4
-
 
 @pytest.fixture(name="faults")
 def preload_file_faults(cluster):
@@ -163,7 +161,6 @@ def test_upgrade_step_accepts_no_loss_that_was_not_reported(cluster, search, sta
 
 
 def start_job_with_seed_member(cluster, search, node_count):
-    """Its replies have no log, and need a recent read of the job directory instead."""
     nodes = search.start_job(node_count)
     seed_options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
     return nodes + cluster.start_busy_nodes(1, *seed_options, "--job-dir", "private")
@@ -177,12 +174,12 @@ def start_seed_client(cluster, node, start_client):
     return client
 
 
-@pytest.mark.parametrize("has_log", [True, False])
+@pytest.mark.parametrize("has_seed_member", [False, True])
 def test_run_without_its_directory_answers_no_client_after_a_restart(
-    cluster, search, faults, start_client, has_log
+    cluster, search, faults, start_client, has_seed_member
 ):
     """The old nodes cannot list the job directory, and the tool cannot reach them while they are paused."""
-    nodes = search.start_job(3) if has_log else start_job_with_seed_member(cluster, search, 3)
+    nodes = start_job_with_seed_member(cluster, search, 3) if has_seed_member else search.start_job(3)
     client = start_seed_client(cluster, nodes[0], start_client)
     (faults / f"stale-{cluster.job_directory.name}").touch()
     cluster.signal_nodes(nodes, signal.SIGSTOP)
@@ -192,33 +189,6 @@ def test_run_without_its_directory_answers_no_client_after_a_restart(
     reply = client.read_reply(timeout_s=3)
     assert reply is None or not reply["ok"]
     cluster.kill_processes()
-
-
-def test_restart_outlasts_the_directory_lease_and_keeps_a_waiting_node(cluster, search, start_client):
-    nodes = start_job_with_seed_member(cluster, search, 1)
-    start_seed_client(cluster, nodes[0], start_client)
-    cluster.kill_nodes(nodes)
-    start_time = time.monotonic()
-    tool = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory, "--timeout-s", 1)
-    wait_until(lambda: "run-2" in list_runs(cluster), "the claim of run 2")
-    node = cluster.start_node()
-    tool.assert_exit_code(0)
-    assert time.monotonic() - start_time > DIRECTORY_LEASE_S
-    cluster.wait_for_progress([node])
-    search.finish_job(run_count=3)
-
-
-def test_client_waits_until_the_directory_is_readable_again(cluster, search, faults, start_client):
-    nodes = start_job_with_seed_member(cluster, search, 3)
-    client = start_seed_client(cluster, nodes[0], start_client)
-    fault_path = faults / f"stale-{cluster.job_directory.name}"
-    fault_path.touch()
-    time.sleep(DIRECTORY_LEASE_S + 0.5)
-    client.send_request("fetch_add", "x", value=1)
-    assert client.read_reply(timeout_s=1) is None
-    fault_path.unlink()
-    assert client.read_reply()["value"] == 0
-    search.finish_job()
 
 
 @mark_known_issue("a full file system with copy-on-write refuses each refresh of the contact file", True)

@@ -94,7 +94,7 @@ def test_paused_run_acknowledges_nothing_after_its_successor_has_started(cluster
     gated_job.finish_job()
 
 
-@pytest.mark.parametrize("signal_number", [None, signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("signal_number", [None, signal.SIGKILL, signal.SIGTERM, signal.SIGINT])
 def test_update_waits_for_a_full_disk_and_takes_effect_once(cluster, gated_job, signal_number):
     gated_job.faulty_path_text = "/log-"
     nodes = gated_job.start_job(3)

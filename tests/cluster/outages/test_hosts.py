@@ -65,7 +65,7 @@ def test_node_in_an_occupied_slot_is_found_at_the_port_of_that_slot(cluster, sta
     arguments = ["--schedule", "schedule", "--event-log", "events", "sleep", 5, 4000, "leaves"]
     assert_result([start_launcher("a", 2, index, start_time, *arguments) for index in range(2)], 5)
     events = [json.loads(line) for line in (cluster.directory / "events").read_text().splitlines()]
-    assert len({event["pid"] for event in events if event["event"] in ("founded", "joined")}) == 3
+    assert len({event["pid"] for event in events if event["event"] in ("founded", "joined")}) == 4
 
 
 def test_launcher_whose_node_is_killed_prints_the_result(cluster, search, start_launcher):
@@ -73,7 +73,9 @@ def test_launcher_whose_node_is_killed_prints_the_result(cluster, search, start_
     start_time = time.time()
     arguments = ["--nodes", 3, *search.get_arguments()]
     launchers = [start_launcher("a", 3, index, start_time, *arguments) for index in range(3)]
-    status = cluster.wait_for_status(lambda status: status["tolerated_crash_count"] == 1, "three members")
+    status = cluster.wait_for_status(
+        lambda status: status["tolerated_crash_count"] == 1 and len(status["nodes"]) == 4, "four members"
+    )
     [pid] = [member["pid"] for member in status["nodes"] if member["address"].startswith(f"{HOSTS[2]}:")]
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: "was ended by signal 9" in launchers[2].read_stderr(), "the report of the death")
@@ -91,7 +93,7 @@ def test_launcher_prints_the_result_in_the_directory_of_an_earlier_founder(clust
     start_time = time.time()
     launchers = [start_launcher("a", 2, index, start_time, "--nodes", 2, *arguments) for index in range(2)]
     cluster.job_directory = cluster.directory / "a0"
-    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members")
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 3, "three members")
     (cluster.directory / "stop").touch()
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
 
@@ -108,13 +110,13 @@ def test_launchers_report_a_cancellation_until_a_restart_takes_it_back(cluster, 
 
     cluster.program, cluster.job_directory = "object-host", cluster.directory / "a0"
     launchers = start_launchers()
-    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members")
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 3, "three members")
     cluster.run_tool("cancel").assert_exit_code(0)
     assert_cancelled(launchers)
     assert_cancelled(start_launchers(start_delay_s=6))
     cluster.run_tool("restart").assert_exit_code(0)
     launchers = start_launchers()
-    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members after the restart")
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 3, "three members after the restart")
     (cluster.directory / "stop").touch()
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
 
@@ -140,14 +142,70 @@ def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
     assert_promise(late_launcher.wait_for_exit() == 0, late_launcher.read_stderr())
 
 
-def test_first_launcher_of_a_killed_job_names_the_restart(cluster, start_launcher):
+def test_killed_job_resumes_with_the_updates_of_its_clients(cluster, start_launcher, start_client):
+    """The schedule ends the first machine's only node with workers."""
     cluster.program, cluster.job_directory = "object-host", cluster.directory / "a0"
-    arguments = ["--nodes", 2, "--stop-file", cluster.directory / "stop"]
-    for index in range(2):
-        start_launcher("a", 2, index, time.time(), *arguments)
-    index_path, header_size = cluster.job_directory / "run-1/log-index", 32
-    wait_until(lambda: index_path.exists() and index_path.stat().st_size > header_size, "the marker")
+    (cluster.directory / "schedule").write_text("0.5s crash 1 oldest\n")
+    arguments = ["--nodes", 4, "--schedule", "schedule", "--stop-file", cluster.directory / "stop"]
+
+    def start_launchers():
+        start_time = time.time()
+        launchers = [start_launcher("a", 4, index, start_time, *arguments) for index in range(4)]
+        wait_until(lambda: count_crashes() == len(cluster.processes) // 4, "the crash")
+        cluster.wait_for_status(lambda status: len(status["nodes"]) == 4, "the storage node and three more")
+        return launchers
+
+    def count_crashes():
+        path = cluster.job_directory / "processes.jsonl"
+        return path.read_text().count('"crash"') if path.exists() else 0
+
+    start_launchers()
+    client = start_client()
+    for index in range(20):
+        client.run_operation("create", f"x/{index}", value=index)
     cluster.kill_processes()
-    launcher = start_launcher("a", 2, 0, time.time(), "--join-timeout-s", 8, *arguments)
-    launcher.assert_exit_code(75)
-    assert "lifeline restart" in launcher.read_stderr()
+    launchers = start_launchers()
+    client = start_client()
+    assert [client.run_operation("read", f"x/{index}") for index in range(20)] == list(range(20))
+    (cluster.directory / "stop").touch()
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0] * 4
+
+
+def test_killed_storage_node_starts_again(cluster, search, start_launcher):
+    cluster.job_directory = cluster.directory / "a0"
+    arguments = [time.time(), "--nodes", 3, *search.get_arguments()]
+    launchers = [start_launcher("a", 3, index, *arguments) for index in range(3)]
+
+    def wait_for_storage_node(previous_pid):
+        def list_pids(status):
+            return [member["pid"] for member in status["nodes"] if member["worker_count"] == 0]
+
+        status = cluster.wait_for_status(
+            lambda status: len(status["nodes"]) == 4
+            and status["tolerated_crash_count"] == 1
+            and list_pids(status) != [previous_pid],
+            "a new storage node",
+        )
+        return list_pids(status)[0]
+
+    pid = wait_for_storage_node(None)
+    os.kill(pid, signal.SIGKILL)
+    wait_for_storage_node(pid)
+    search.accelerate()
+    search.release_final_task()
+    assert_result(launchers, search.get_result())
+
+
+def test_job_whose_schedule_ends_without_nodes_is_saved(cluster, search, start_launcher):
+    (cluster.directory / "schedule").write_text("2s leave 2 oldest\n")
+    options = ["--nodes", 2, "--leave-timeout-ms", 2000, "--join-timeout-s", 3, *search.get_arguments()]
+    arguments = [time.time(), "--schedule", "schedule", *options]
+    launchers = [start_launcher("a", 2, index, *arguments) for index in range(2)]
+    launchers[0].assert_exit_code(75)
+    assert "completed tasks" in launchers[0].read_stderr()
+    launchers[1].wait_for_exit()
+    search.accelerate()
+    search.release_final_task()
+    start_time = time.time()
+    launchers = [start_launcher("a", 2, index, start_time, *options) for index in range(2)]
+    assert_result(launchers, search.get_result())

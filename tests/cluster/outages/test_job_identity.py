@@ -305,23 +305,3 @@ def test_seed_node_ignores_the_end_that_a_restart_has_taken_back(cluster, search
     search.release_final_task()
     cluster.nodes[-1].assert_exit_code(0)
     assert cluster.read_result()["result"] == search.get_result()
-
-
-def test_no_second_run_starts_beside_a_job_that_has_left_its_directory(cluster, search):
-    """The directory has a snapshot, and none of its contacts remains."""
-    (node,) = search.start_job(1)
-    cluster.take_snapshot()
-    for index in range(2):
-        options = ["--seed", node.get_address(), "--token-file", cluster.job_directory / "token"]
-        successor = cluster.start_node("--job-dir", f"private-{index}", *options)
-        successor.wait_for_event("joined")
-        cluster.remove_nodes([node])
-        node = successor
-    refused_node = cluster.start_node()
-    refused_node.assert_exit_code(75)
-    assert not refused_node.read_events("founded")
-    search.accelerate()
-    search.release_final_task()
-    node.assert_exit_code(0)
-    cluster.job_directory = cluster.directory / "private-1"
-    assert cluster.read_result()["result"] == search.get_result()

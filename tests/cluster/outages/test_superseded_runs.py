@@ -3,13 +3,7 @@
 import signal
 
 import pytest
-from known_issues.known_issue import (
-    HAS_TRIGGER,
-    assert_promise,
-    mark_known_issue,
-    poll_condition,
-    wait_for_blocked_task,
-)
+from known_issues.known_issue import poll_condition, wait_for_blocked_task
 
 from processes import BIN_DIRECTORY, wait_until
 
@@ -71,7 +65,8 @@ def test_refused_node_start_does_not_fence_the_cancellation_of_the_live_run(clus
     member.wait_for_event("joined")
     for index in range(2):  # No address of the contact file remains a member.
         member = replace_member(member, f"private-{index}")
-    cluster.start_node().assert_exit_code(75)
+    (cluster.job_directory / "run-1/log-index").unlink()
+    cluster.start_node().assert_exit_code(1)
     assert (cluster.job_directory / "run-2").exists()
     member = replace_member(member, cluster.job_directory)
     tool = cluster.start_process("lifeline", "cancel", *get_seed_options(member))
@@ -86,10 +81,7 @@ def has_view_of_two_members(nodes):
     return any(event["detail"].startswith("2 members") for event in events)
 
 
-@pytest.mark.parametrize(
-    "founder_fate",
-    ["continued", pytest.param("killed", marks=mark_known_issue("nothing reports the later run", False))],
-)
+@pytest.mark.parametrize("founder_fate", ["continued", "killed"])
 def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, founder_fate):
     """The founder has no worker, so the root task runs on one of the two other members."""
     cluster.program = "scripted-search"
@@ -108,7 +100,7 @@ def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, f
     cluster.run_tool("restart").assert_exit_code(0)
     cluster.start_node(worker_count=1).wait_for_event("first_task")
     join_count = len(founder.read_events("joined"))
-    if founder_fate == "killed" and HAS_TRIGGER:
+    if founder_fate == "killed":
         cluster.kill_nodes([founder])
         cluster.signal_nodes(old_nodes[1:], signal.SIGCONT)
     else:
@@ -125,4 +117,4 @@ def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, f
     (cluster.directory / "finish").touch()
     assert cluster.wait_for_result()["state"] == "finished"
     exit_code = waiter.wait_for_exit()
-    assert_promise(exit_code == 0, f"the job has finished, but `wait` says: {waiter.read_stderr()}")
+    assert exit_code == 0, f"the job has finished, but `wait` says: {waiter.read_stderr()}"

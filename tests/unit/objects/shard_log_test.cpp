@@ -261,17 +261,6 @@ TEST_F(ShardLogTest, ReplaySkipsDuplicatesAndStopsAtAGap) {
   EXPECT_EQ(integer_.read(job_), 11);
 }
 
-TEST_F(ShardLogTest, ReplayStopsAfterAnUnloggedRequest) {
-  for (const bool is_logged : {true, false, true}) {
-    shard_.context.is_logged = is_logged;
-    integer_.fetch_add(client_, 1);
-  }
-  EXPECT_EQ(find_snapshot_of_read(sum_), 2U);
-  EXPECT_EQ(restart_from(1), 0);
-  EXPECT_EQ(integer_.read(job_), 1);
-  EXPECT_TRUE(client_.resolve_last_batch().is_session_unknown);
-}
-
 TEST_F(ShardLogTest, ReplayReportsAnOperationThatIsNotDeterministic) {
   require_operations<Ticket, Ticket, DrawTicket>();
   client_.start_call(

@@ -134,12 +134,9 @@ TEST(RunEnd, FollowsFromTheLastView) {
             .outcome = {.state = RunState::suspended}};
   EXPECT_EQ(make_run_end(view).kind, RunEndKind::suspended);
   view.outcome = {.state = RunState::lost, .may_continue = true};
-  view.recovery.requested_marker = 0;
-  EXPECT_TRUE(is_restarting(view)) << "with a shared directory, the next founder checks the marker";
   view.members[1].process.has_shared_directory = false;
   view.members[2].process.has_shared_directory = false;
-  EXPECT_EQ(make_run_end(view).kind, RunEndKind::blocked);
-  view.recovery.requested_marker.reset();
+  EXPECT_TRUE(is_restarting(view));
   EXPECT_EQ(find_private_founder(view), NodeId::none);
   view.members[0].is_leaving = true;
   EXPECT_EQ(find_private_founder(view), NodeId{3});
@@ -147,6 +144,23 @@ TEST(RunEnd, FollowsFromTheLastView) {
   view.members[2].is_leaving = true;
   EXPECT_EQ(make_run_end(view).kind, RunEndKind::vacated);
   EXPECT_EQ(find_private_founder(view), NodeId::none);
+}
+
+TEST(RunEnd, R214NoRunStartsFromTheRootTasksAfterAClientMayHaveBeenAnswered) {
+  View view{.members = {{.id = NodeId{1}, .process = {.has_shared_directory = false}}},
+            .outcome = {.state = RunState::lost, .may_continue = true},
+            .recovery = {.saved_snapshot = 1}};
+  EXPECT_EQ(find_private_founder(view), NodeId{1}) << "a job without objects has no clients";
+  view.add_shard(ShardKind::objects);
+  EXPECT_EQ(find_private_founder(view), NodeId::none);
+  EXPECT_TRUE(is_restarting(view)) << "the members wait for a node with the directory";
+  view.recovery = {};
+  EXPECT_EQ(find_private_founder(view), NodeId{1}) << "the first reply needs a snapshot";
+  view.restored_snapshot.id = 1;
+  EXPECT_EQ(find_private_founder(view), NodeId::none);
+  view.restored_snapshot.id = 0;
+  view.is_private_run = true;
+  EXPECT_EQ(make_run_end(view).kind, RunEndKind::suspended);
 }
 
 }  // namespace

@@ -19,9 +19,8 @@ class RestartPointTest : public testing::Test {
   }
 
   [[nodiscard]] DiskSnapshotStore make_store(std::uint32_t run_number, BackgroundThread& thread) const {
-    return {directory_, run_number, fingerprint_, {&thread, &thread, &thread}, {.get_node_id = [] {
-              return NodeId{1};
-            }}};
+    return {
+        directory_, run_number, fingerprint_, {&thread, &thread}, {.get_node_id = [] { return NodeId{1}; }}};
   }
 
   /// Runs `write(store)`, and returns the last error that it caused, or "".
@@ -33,7 +32,7 @@ class RestartPointTest : public testing::Test {
     std::string error;
     for (const StoreCompletion& completion : store.take_completions()) {
       error = completion.error.value_or(error);
-      sections_[completion.shard] = completion.section;
+      extents_[completion.shard] = {completion.extent};
     }
     return error;
   }
@@ -42,11 +41,10 @@ class RestartPointTest : public testing::Test {
   std::string save_snapshot(std::uint32_t run_number, SnapshotId id, bool has_manifest = true) {
     const std::string error = use_store(run_number, [&](SnapshotStore& store) {
       for (const std::uint32_t shard : {0U, 1U}) {
-        store.begin_shard({RunId{run_number}, id, ShardId{shard}}, NodeId{shard + 1});
-        store.append_piece(std::to_string(run_number) + "." + std::to_string(id));
-        store.end_shard();
+        store.write_section({RunId{run_number}, id, ShardId{shard}}, NodeId{shard + 1},
+                            {SharedBytes(std::to_string(run_number) + "." + std::to_string(id))});
       }
-      store.sync_shards();
+      store.sync_sections();
     });
     return has_manifest && error.empty() ? write_manifest(run_number, id) : error;
   }
@@ -54,17 +52,13 @@ class RestartPointTest : public testing::Test {
   std::string write_manifest(std::uint32_t run_number, SnapshotId id) {
     const SnapshotManifest manifest{.run_id = RunId{run_number},
                                     .id = id,
-                                    .shards = {{ShardId{0}, ShardKind::tasks, sections_[ShardId{0}]},
-                                               {ShardId{1}, ShardKind::objects, sections_[ShardId{1}]}}};
+                                    .shards = {{ShardId{0}, ShardKind::tasks, extents_[ShardId{0}]},
+                                               {ShardId{1}, ShardKind::objects, extents_[ShardId{1}]}}};
     return use_store(run_number, [&](SnapshotStore& store) { store.write_manifest(manifest); });
   }
 
   [[nodiscard]] std::filesystem::path get_shard_path(SnapshotId id, std::uint32_t shard) const {
     return get_node_file_path(files_.get_catalog().get_snapshot_path({1, id}), NodeId{shard + 1});
-  }
-
-  std::string write_marker(std::uint32_t run_number, SnapshotId id) {
-    return use_store(run_number, [id](SnapshotStore& store) { store.write_unlogged_marker(id); });
   }
 
   [[nodiscard]] RestartPoint find_point() const {
@@ -117,7 +111,7 @@ class RestartPointTest : public testing::Test {
   TemporaryDirectory temporary_directory_{"lifeline-test-"};
   JobDirectory directory_{temporary_directory_.get_path()};
   RecoveryFiles files_{directory_};
-  std::map<ShardId, FileSection> sections_;
+  std::map<ShardId, std::vector<FileExtent>> extents_;
   BackgroundThread thread_;
 };
 

@@ -94,28 +94,6 @@ TEST_F(RestartPointTest, RepairedShardIsRestoredAndItsSecondFailureStartsNoFurth
   EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::error);
 }
 
-TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
-  EXPECT_EQ(write_marker(1, 0), "");
-  EXPECT_TRUE(find_point().loses_unlogged_replies);
-  save_snapshot(1, 1);
-  EXPECT_FALSE(find_point().loses_unlogged_replies);
-  write_marker(1, 1);
-  save_snapshot(1, 2);
-  EXPECT_FALSE(find_point().loses_unlogged_replies);
-  fs::remove(get_shard_path(2, 0));
-  EXPECT_TRUE(find_point().loses_unlogged_replies);
-  approve_restart(1, {1, 1});
-  EXPECT_FALSE(find_point().loses_unlogged_replies);
-  found_run(2);
-  write_marker(2, 0);
-  EXPECT_TRUE(find_point().loses_unlogged_replies);
-}
-
-TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
-  ASSERT_TRUE(directory_.claim_run(2));
-  EXPECT_THAT(write_marker(1, 0), HasSubstr("run 2 supersedes"));
-}
-
 TEST_F(RestartPointTest, R211MissingIndexBlocksTheStart) {
   save_snapshot(1, 1);
   ASSERT_TRUE(directory_.claim_run(2));  // Its founder is lost.
@@ -124,17 +102,8 @@ TEST_F(RestartPointTest, R211MissingIndexBlocksTheStart) {
     ASSERT_TRUE(fs::remove(directory_.get_path() / name));
     expect_refusal(name);
   }
-  EXPECT_TRUE(files_.has_unlogged_replies(3));
   approve_restart(3, {1, 1});
   EXPECT_EQ(find_restored_piece(), "1.1");
-}
-
-TEST_F(RestartPointTest, PrecautionaryMarkerBlocksNoStart) {
-  write_marker(1, 0);
-  directory_.write_run_end(1, {});
-  EXPECT_TRUE(find_point().loses_unlogged_replies && files_.has_unlogged_replies(1));
-  directory_.write_run_end(1, {.are_all_replies_logged = true});
-  EXPECT_FALSE(find_point().loses_unlogged_replies || files_.has_unlogged_replies(1));
 }
 
 TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAnApproval) {
@@ -160,14 +129,42 @@ TEST_F(RestartPointTest, R67ListedSnapshotThatIsWhollyAbsentIsLate) {
 
 TEST_F(RestartPointTest, ApprovalCoversNoSnapshotBeforeTheOneThatItNames) {
   save_snapshot(1, 1);
-  write_marker(1, 1);
   save_snapshot(1, 2);
+  fs::remove(directory_.get_run_path(1) / log_index_name);
   approve_restart(1, {1, 2});
+  EXPECT_EQ(find_restored_piece(), "1.2");
   fs::remove(get_shard_path(2, 0));
-  EXPECT_TRUE(find_point().loses_unlogged_replies);
+  expect_refusal(log_index_name);
   approve_restart(1, {1, 1});
   approve_restart(1, {1, 2});
-  EXPECT_FALSE(find_point().loses_unlogged_replies);
+  EXPECT_EQ(find_restored_piece(), "1.1");
+}
+
+TEST_F(RestartPointTest, SnapshotThatCannotFitWritesNothing) {
+  const std::string error = use_store(1, [](SnapshotStore& store) {
+    store.begin_snapshot(1, UINT64_MAX);
+    store.write_section({RunId{1}, 1, ShardId{1}}, NodeId{1}, {SharedBytes("piece")});
+  });
+  EXPECT_THAT(error, HasSubstr("of free space"));
+  EXPECT_TRUE(list_snapshot_ids(1).empty());
+}
+
+TEST_F(RestartPointTest, ShardContinuesInTheFileOfAnotherWriter) {
+  save_snapshot(1, 1, false);
+  std::vector<FileExtent> extents = extents_[ShardId{1}];
+  use_store(1, [](SnapshotStore& store) {
+    store.write_section({RunId{1}, 1, ShardId{1}}, NodeId{3}, {SharedBytes("second")});
+    store.write_section({RunId{1}, 1, ShardId{1}}, NodeId{3}, {SharedBytes("third")});
+    store.sync_sections();
+  });
+  const FileExtent last = extents_[ShardId{1}].front();
+  extents.push_back({.snapshot = 1, .writer = NodeId{3}, .size = last.offset + last.size});
+  extents_[ShardId{1}] = extents;
+  ASSERT_EQ(write_manifest(1, 1), "");
+  std::vector<Bytes> pieces;
+  std::ranges::transform(load_shard(find_point().state.snapshot, ShardId{1}), std::back_inserter(pieces),
+                         &LoadEvent::bytes);
+  EXPECT_THAT(pieces, testing::ElementsAre("1.1", "second", "third", ""));
 }
 
 TEST_F(RestartPointTest, AFullDiskFailsTheShard) {

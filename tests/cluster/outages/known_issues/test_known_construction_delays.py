@@ -24,21 +24,6 @@ def start_constructing_node(cluster, *arguments):
     return node
 
 
-@mark_known_issue("a joiner in make_search takes no replica, and --seed members have no snapshot", True)
-def test_seed_joiner_in_make_search_replaces_all_members(cluster):
-    founder = cluster.start_node("--default-problem", worker_count=0)
-    options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
-    members = [founder, cluster.start_node(*options, "--job-dir", "member", worker_count=0)]
-    cluster.wait_for_stable_members(members)
-    start_constructing_node(cluster, *options, "--job-dir", "joiner")
-    cluster.signal_nodes(members, signal.SIGTERM)
-    for member in members:
-        member.wait_for_exit()
-    exit_codes = [member.get_exit_code() for member in members]
-    cluster.kill_processes()
-    assert_promise(exit_codes == [0, 0], f"the job has stopped, with the exit codes {exit_codes}")
-
-
 @mark_known_issue("a joiner in make_search is in no view, and has no shared result file", False)
 def test_seed_joiner_in_make_search_learns_the_result(cluster):
     founder = cluster.start_node("--default-problem", worker_count=0)

@@ -1,7 +1,5 @@
 """Nodes that lose their quorum: the survivors of a crash of most voters, and a node that is cut off."""
 
-import signal
-
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
 
 from cluster import list_member_pids
@@ -15,18 +13,6 @@ def assert_survivors_have_run(cluster, survivors):
         return status and "nodes" in status and list_member_pids(status) == survivor_pids
 
     assert_promise(poll_condition(are_survivors_members, 20), "the survivors have no run after 20 s")
-
-
-@mark_known_issue("without a shared directory, nothing can admit only one successor of the run", True)
-def test_job_with_seed_members_restarts_after_the_loss_of_most_voters(cluster, search):
-    nodes = search.start_job(1)
-    options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
-    nodes += [cluster.start_node(*options, "--job-dir", f"private-{index}") for index in range(4)]
-    cluster.wait_for_stable_members(nodes)
-    survivor_count = 2 if HAS_TRIGGER else 3
-    cluster.signal_nodes(nodes[survivor_count:], signal.SIGSTOP)
-    cluster.kill_nodes(nodes[survivor_count:])
-    assert_survivors_have_run(cluster, nodes[:survivor_count])
 
 
 @mark_known_issue("no quorum tolerates both two crashes and the loss of all nodes but two", False)
