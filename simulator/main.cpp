@@ -172,6 +172,7 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
                    "Stage checkpoints and collect results in parts in every seed");
   command.add_flag("--finish", arguments.options.has_finish, "Let a task finish the last round");
   command.add_flag("--keys", arguments.options.has_keys, "Spawn tasks by key in every seed");
+  command.add_flag("--tables", arguments.options.has_tables, "Read, fill and destroy tables in every seed");
   command.add_flag("--kills", arguments.options.has_kills,
                    "Run clients in every seed, and kill all nodes after each fault phase");
   command.add_flag("--seed-members", arguments.options.has_seed_members,

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "checkers/table_checker.hpp"
 #include "faults/random_faults.hpp"
 #include "superseded_run.hpp"
 
@@ -155,6 +156,9 @@ class RandomRun {
         has_overlaps_(options.has_overlaps),
         has_kill_(options.has_kills && plan_.fault_phase_duration > 0s) {
     trace_plan(simulation_.get_cluster(), plan_);
+    if (options.has_tables) {
+      tables_.emplace(simulation_.get_cluster(), 4ms);
+    }
     if (options.prepare) {
       options.prepare(simulation_);
     }
@@ -189,6 +193,7 @@ class RandomRun {
   RandomPlan plan_;
   Simulation simulation_;
   RandomFaults faults_;
+  std::optional<TableChecker> tables_;
   bool has_overlaps_;
   bool has_kill_;
 };
@@ -226,7 +231,11 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   RandomPlan plan = draw_plan(random);
   Workload workload = draw_workload(random, plan);
   workload.is_ordered = seed % 7 == 0;
-  workload.uses_objects = options.has_kills || seed % 4 == 0;
+  workload.uses_objects = options.has_kills || options.has_tables || seed % 4 == 0;
+  if (options.has_tables) {  // A table is read, destroyed and read again in three phases.
+    constexpr std::size_t phase_count = 6;
+    workload.phase_task_counts.assign(phase_count, 1 + (workload.get_all_tasks().get_size() / phase_count));
+  }
   workload.padding_size =
       options.has_large_results || seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
   if (seed % large_state_seed_period == 0) {
@@ -275,7 +284,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   JobDirectory first_directory = directory;
   std::unique_ptr<RandomRun> first_run;
   std::optional<SupersededRun> superseded_run;
-  if (has_solutions && seed % 2 == 1 && !options.has_kills) {
+  if (has_solutions && seed % 2 == 1 && !workload.uses_objects) {
     first_run = make_run(first_directory);
     record_failure(first_run->get_simulation(), [&] { first_run->inject_faults(); }, report);
     superseded_run.emplace(first_run->get_simulation());

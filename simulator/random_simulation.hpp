@@ -12,6 +12,7 @@ struct RandomSimulationOptions {
   bool has_kills = false;          ///< Every seed has clients, and a kill of all nodes ends each fault phase.
   bool has_finish = false;         ///< A task of the last phase calls `finish`.
   bool has_seed_members = false;   ///< Otherwise only some seeds have members without the job directory.
+  bool has_tables = false;         ///< Every seed has six phases, and a TableChecker.
   bool has_large_results = false;  ///< In every seed, instead of one in 1,000.
   /// Replaces the faults by RandomFaults::inject_overlapping_faults(), on fast disks and beyond the budget.
   bool has_overlaps = false;

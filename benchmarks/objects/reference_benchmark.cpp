@@ -73,7 +73,9 @@ struct ReferenceBenchmark {
                             Function call) {
     for (int sample = 0; sample < sample_count; ++sample) {
       const std::int64_t start_ns = get_time_ns();
-      for (int index = 0; index < call_count; ++index) {
+      // A narrower counter can be spilled, and then loaded as a whole word, which stalls for longer than a
+      // call.
+      for (std::int64_t index = 0; index < call_count; ++index) {
         call(static_cast<std::uint16_t>(index));
       }
       const auto duration_ns = static_cast<double>(get_time_ns() - start_ns);

@@ -1,4 +1,4 @@
-// Cache<Key, Value>: a bounded, lossy table that the workers of one node share. docs/cache.md is the
+// Cache and MemoCache: bounded, lossy tables that the workers of one node share. docs/cache.md is the
 // reference.
 //
 //   lifeline::Cache<Board, int> depths{"depths"};
@@ -9,46 +9,45 @@
 #include "lifeline/objects/reference.hpp"
 
 namespace lifeline {
+namespace detail {
 
-/// Any entry may be lost at any time, and other nodes never see it. The cache is empty at the start of a
-/// round and after a rollback of the node's tasks, so an entry may also state that a key was visited. This
-/// object is only a name, and is trivially copyable. Keys are compared as in a Table.
-template <typename Key, typename Value>
-class Cache : public detail::NamedRef {
-  using KeyParameter = detail::ExactParameter<Key>;
-  using ValueParameter = detail::ExactParameter<Value>;
+/// The members of a cache of class `Kind`.
+// NOLINTBEGIN(bugprone-crtp-constructor-accessibility): the derived classes inherit the constructors.
+template <typename Kind, typename Key, typename Value, CacheLifetime Lifetime>
+class CacheRef : public NamedRef {
+  using KeyParameter = ExactParameter<Key>;
+  using ValueParameter = ExactParameter<Value>;
 
  public:
-  using PointerFreeType = Cache;
+  using PointerFreeType = Kind;
 
   static constexpr std::uint64_t default_max_bytes = std::uint64_t{256} << 20U;
 
   /// A null reference.
-  Cache() = default;
+  CacheRef() = default;
 
   /// Its memory grows with its entries, up to `max_bytes` or half of what the node has available.
-  explicit Cache(std::string_view name, detail::Exact<std::uint64_t> max_bytes = default_max_bytes)
+  explicit CacheRef(std::string_view name, Exact<std::uint64_t> max_bytes = default_max_bytes)
       : NamedRef(name), max_bytes_(max_bytes) {}
 
   /// Returns a value that a task of this node has stored for `key`: the latest, unless tasks store one at
   /// once.
-  [[nodiscard, gnu::always_inline]] std::optional<Value> find(detail::TaskCaller caller,
-                                                              KeyParameter key) const {
+  [[nodiscard, gnu::always_inline]] std::optional<Value> find(TaskCaller caller, KeyParameter key) const {
     return open_cache(caller).find_value(key);
   }
 
   /// Replaces the value of `key`.
-  void insert(detail::TaskCaller caller, KeyParameter key, ValueParameter value) const {
+  void insert(TaskCaller caller, KeyParameter key, ValueParameter value) const {
     open_cache(caller).insert_value(key, value);
   }
 
   /// Stores `value` and returns true, unless `key` has a value that is no greater. Calls that overlap may all
   /// return true. Throws std::domain_error for a NaN.
-  [[gnu::always_inline]] bool update_min(detail::TaskCaller caller, KeyParameter key,
+  [[gnu::always_inline]] bool update_min(TaskCaller caller, KeyParameter key,
                                          ValueParameter value) const {  // NOLINT(*-nodiscard)
     const Value& new_value = value;
-    detail::check_comparable(new_value, "a value in update_min");
-    const detail::TypedCache<Key, Value> cache = open_cache(caller);
+    check_comparable(new_value, "a value in update_min");
+    const TypedCache<Key, Value> cache = open_cache(caller);
     if (const std::optional<Value> old_value = cache.find_value(key);
         old_value && !(new_value < *old_value)) {
       return false;
@@ -58,15 +57,34 @@ class Cache : public detail::NamedRef {
   }
 
  private:
-  [[nodiscard, gnu::always_inline]] detail::TypedCache<Key, Value> open_cache(
-      detail::TaskCaller caller) const {
+  [[nodiscard, gnu::always_inline]] TypedCache<Key, Value> open_cache(TaskCaller caller) const {
     // Not in the class body, where a nested type with a member initializer is not yet constructible.
     LIFELINE_ASSERT_SERIALIZABLE("the key or value of a Cache", std::pair<Key, Value>);
-    return detail::TypedCache<Key, Value>::template open_cache<Cache>(*caller.access, get_address(),
-                                                                      max_bytes_, 2);
+    return TypedCache<Key, Value>::template open_cache<Kind, Lifetime>(*caller.access, get_address(),
+                                                                       max_bytes_, 2);
   }
 
   std::uint64_t max_bytes_ = 0;
+};
+// NOLINTEND(bugprone-crtp-constructor-accessibility)
+
+}  // namespace detail
+
+/// Any entry may be lost at any time, and other nodes never see it. The cache is empty at the start of a
+/// round and after a rollback of the node's tasks, so an entry may also state that a key was visited. This
+/// object is only a name, and is trivially copyable. Keys are compared as in a Table.
+template <typename Key, typename Value>
+class Cache : public detail::CacheRef<Cache<Key, Value>, Key, Value, detail::CacheLifetime::execution> {
+ public:
+  using Cache::CacheRef::CacheRef;
+};
+
+/// Like Cache, but its entries survive leaves, rollbacks and rounds. So a value must depend only on its key:
+/// it is a computed result, never "visited".
+template <typename Key, typename Value>
+class MemoCache : public detail::CacheRef<MemoCache<Key, Value>, Key, Value, detail::CacheLifetime::process> {
+ public:
+  using MemoCache::CacheRef::CacheRef;
 };
 
 }  // namespace lifeline

@@ -57,7 +57,8 @@ std::string get_name(MessageType type) {
       {MessageType::object_request,
        {"object_request", "object_reply", "client_request", "client_routes", "bound_announcement",
         "chunk_request", "chunk_reply", "term_query", "term_confirmation", "membership_query",
-        "membership_confirmation"}}};
+        "membership_confirmation", "entry_request", "entry_reply", "page_request", "page_reply",
+        "commit_notice"}}};
   const auto& [first_type, names] = *groups.lower_bound(type);
   const std::size_t index = to_number(type) - to_number(first_type);
   return index < names.size() ? names[index] : fmt::format("type_{}", to_number(type));

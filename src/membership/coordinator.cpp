@@ -19,7 +19,8 @@ constexpr std::size_t max_retained_voter_count = 5;
 bool is_empty(const ViewDelta& delta, const View& view) {
   return delta.removed_members.empty() && delta.changed_members.empty() && delta.new_stragglers.empty() &&
          delta.changed_shards.empty() && delta.deleted_shards.empty() && delta.voters == view.voters &&
-         !delta.completes_phase && !delta.finishes_round && !delta.phase && !delta.outcome && !delta.recovery;
+         !delta.completes_phase && !delta.finishes_round && !delta.phase && !delta.outcome &&
+         !delta.recovery && !delta.table_generations;
 }
 
 bool changes_only_usages(ViewDelta delta, const View& view) {
@@ -192,6 +193,7 @@ void Coordinator::on_report(Report report) {
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;
   }
+  needs_plan_ |= table_generations_.merge(report.table_generations);
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);
   }
@@ -616,6 +618,9 @@ void Coordinator::propose_next_view() {
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {
       delta.recovery = recovery_;
+    }
+    if (TableGenerations generations = view.table_generations; generations.merge(table_generations_)) {
+      delta.table_generations = std::move(generations);
     }
     // Each view causes a plan, by which time further sizes have arrived.
     if (changes_only_usages(delta, view) && !are_usages_due()) {

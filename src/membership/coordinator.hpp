@@ -83,6 +83,7 @@ class Coordinator {
   NoticeTracker notices_;
 
   ViewRequests requests_;
+  TableGenerations table_generations_;  ///< As reported.
   bool completes_phase_ = false;
   std::optional<PhaseDescriptor> next_phase_;
   std::optional<RunOutcome> outcome_;

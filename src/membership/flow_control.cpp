@@ -18,7 +18,8 @@ bool is_bulk(MessageType type) {
   return type == MessageType::append || type == MessageType::copy_piece ||
          type == MessageType::channel_data || type == MessageType::speculative_transfer ||
          type == MessageType::key_data || type == MessageType::value_pieces ||
-         type == MessageType::storage_request || type == MessageType::storage_reply;
+         type == MessageType::storage_request || type == MessageType::storage_reply ||
+         type == MessageType::page_reply;
 }
 
 /// Whether messages of `type` join a burst that is already waiting, instead of taking a packet of their own.

@@ -180,7 +180,8 @@ struct Report {
   std::uint64_t finished_phase_count = 0;  ///< See ViewRequests.
   bool needs_object_pool = false;
   bool needs_key_pool = false;
-  std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
+  std::vector<NodeId> object_homes;    ///< Members that a creator of objects has chosen.
+  TableGenerations table_generations;  ///< Of the tables that set-up code waits to destroy.
   std::optional<EndRequest> end;
   std::optional<RecoveryState> recovery;
   Epoch undecided_epoch = 0;  ///< A voter has accepted a value for this view, and no decision has followed.

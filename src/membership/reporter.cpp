@@ -85,6 +85,7 @@ void Reporter::relay_report(Report report) {
   batch_.needs_object_pool |= report.needs_object_pool;
   batch_.needs_key_pool |= report.needs_key_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);
+  batch_.table_generations.merge(report.table_generations);
   if (!batch_.end) {
     batch_.end = std::move(report.end);
   }

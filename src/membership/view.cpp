@@ -242,6 +242,7 @@ View apply_delta(const View& view, const ViewDelta& delta) {
     return !member.is_leaving && removed.contains(member.id) && !next.is_straggler(member.id);
   });
   next.voters = delta.voters;
+  next.table_generations = delta.table_generations.value_or(view.table_generations);
   next.phase = delta.phase.value_or(view.phase);
   if (delta.phase) {
     next.starting_shard = next.slots.empty() ? root_shard : next.find_member(next.slots.front())->task_shard;

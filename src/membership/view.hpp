@@ -10,6 +10,7 @@
 #include "lifeline/detail/application.hpp"
 #include "membership/recovery_state.hpp"
 #include "membership/shard_totals.hpp"
+#include "membership/table_generations.hpp"
 #include "membership/work_statistics.hpp"
 #include "wire/hash_range.hpp"
 #include "wire/solution_digest.hpp"
@@ -205,6 +206,7 @@ struct ViewDelta {
   std::optional<PhaseDescriptor> phase;
   std::optional<RunOutcome> outcome;
   std::optional<RecoveryState> recovery;
+  std::optional<TableGenerations> table_generations;
 };
 
 struct View {
@@ -240,6 +242,7 @@ struct View {
   bool is_private_run = false;
   std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
   std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.
+  TableGenerations table_generations;
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
   [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;

@@ -11,7 +11,9 @@ lifeline_add_layer(objects
     constant_references.cpp
     decoded_state.cpp
     deferred_updates.cpp
+    epoch_reclaimer.cpp
     gateway.cpp
+    hedged_reader.cpp
     home_service.cpp
     journal_replay.cpp
     majority_guard.cpp
@@ -34,6 +36,8 @@ lifeline_add_layer(objects
     object_table.cpp
     operation.cpp
     packed_updates.cpp
+    page_cache.cpp
+    page_fetcher.cpp
     provisional_update.cpp
     read_batcher.cpp
     reply_gate.cpp
@@ -43,6 +47,8 @@ lifeline_add_layer(objects
     sequential_access.cpp
     shard_log.cpp
     state_traits.cpp
+    table_page.cpp
+    table_server.cpp
     type_registry.cpp
     uncommitted_updates.cpp
     update_combiner.cpp

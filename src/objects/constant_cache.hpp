@@ -14,6 +14,13 @@ namespace lifeline::detail {
 /// from the homes, so that each node sends a constant O(log N) times.
 class ConstantCache {
  public:
+  /// Whether `call`, a `read_constant`, should go to the home instead. The chunks of a large constant are
+  /// spread over so many nodes that none is a hot spot, and no node then keeps them beside the decoded value.
+  static bool bypasses_cache(const Call& call) {
+    constexpr std::uint32_t max_chunk_count = 128;
+    return decode<std::uint32_t>(call.argument) > max_chunk_count;
+  }
+
   ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router, ValueService& values);
 
   void on_view(NodeId parent);

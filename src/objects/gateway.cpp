@@ -19,7 +19,9 @@ CallPointer make_proposal_call(const BoundUpdate& proposal) {
 
 ObjectGateway::Session ObjectGateway::get_session(std::uint64_t phase_index) const {
   const std::scoped_lock lock(mutex_);
-  return {.generation = phase_index == phase_index_ ? generation_ : 0, .proposer = proposer_};
+  return {.generation = phase_index == phase_index_ ? generation_ : 0,
+          .proposer = proposer_,
+          .entry_generation = entry_generation_};
 }
 
 void ObjectGateway::submit_call(std::uint64_t generation, const CallPointer& call) {
@@ -121,7 +123,7 @@ std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const Const
 
 void ObjectGateway::begin_generation(std::uint64_t phase_index) {
   const std::scoped_lock lock(mutex_);
-  ++generation_;
+  page_cache_.set_session(++generation_);
   std::erase_if(stale_bounds_, [](const std::weak_ptr<BoundMap>& bounds) { return bounds.expired(); });
   if (!bounds_->empty()) {
     auto previous_bounds = std::make_shared<BoundMap>();
@@ -148,6 +150,18 @@ void ObjectGateway::begin_generation(std::uint64_t phase_index) {
       dispose_(std::move(entry->second));
     }
     entry = is_unused ? constants_.erase(entry) : std::next(entry);
+  }
+}
+
+void ObjectGateway::set_table_generations(RunId run_id, const TableGenerations& generations) {
+  const std::scoped_lock lock(mutex_);
+  const auto previous = std::exchange(table_generations_, std::pair(run_id, generations));
+  if (previous != table_generations_) {
+    ++entry_generation_;
+    page_cache_.erase_tables([&](TableId table) {
+      return !previous || previous->first != run_id ||
+             previous->second.get_generation(table.group) != generations.get_generation(table.group);
+    });
   }
 }
 

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "objects/node_bound.hpp"
+#include "objects/node_caches.hpp"
 #include "objects/object_store.hpp"
+#include "objects/page_cache.hpp"
 
 namespace lifeline::detail {
 
@@ -21,6 +23,9 @@ class ObjectGateway {
     std::uint64_t generation = 0;  ///< 0 is never current.
     /// Empty if the tasks are never rolled back, so that no update is provisional.
     std::optional<Proposer> proposer;
+    /// Increases whenever a table entry that tasks have got may have ceased to exist (R281). 0 if no
+    /// view announces that.
+    std::uint64_t entry_generation = 0;
   };
 
   /// In a snapshot of version 1, constants of different types can have one address.
@@ -34,8 +39,11 @@ class ObjectGateway {
   };
 
   /// `wake_service` makes the owner of the node poll it soon.
-  explicit ObjectGateway(std::function<void()> wake_service = {}, Disposer dispose = {})
-      : wake_service_(std::move(wake_service)), dispose_(std::move(dispose)) {}
+  explicit ObjectGateway(std::function<void()> wake_service = {}, Disposer dispose = {},
+                         MemoryReader read_available_bytes = {})
+      : wake_service_(std::move(wake_service)),
+        dispose_(std::move(dispose)),
+        read_available_bytes_(std::move(read_available_bytes)) {}
 
   // For workers. In an earlier generation, a call is cancelled and nothing is shared.
 
@@ -60,10 +68,15 @@ class ObjectGateway {
   void request_checkpoint();
   std::shared_ptr<Constant> get_constant(const ConstantKey& key);
 
+  [[nodiscard]] PageCache& get_page_cache() { return page_cache_; }
+  [[nodiscard]] const MemoryReader& get_memory_reader() const { return read_available_bytes_; }
+
   // For the network thread.
 
   /// Cancels the queued calls, and clears the bounds. The workers must be idle or rolled back.
   void begin_generation(std::uint64_t phase_index);
+  /// R281: discards the table entries that a change of the arguments has outdated.
+  void set_table_generations(RunId run_id, const TableGenerations& generations);
   std::vector<CallPointer> take_calls();
   void merge_bound(const BoundUpdate& update);
 
@@ -88,9 +101,13 @@ class ObjectGateway {
 
   std::function<void()> wake_service_;
   Disposer dispose_;
+  MemoryReader read_available_bytes_;
+  PageCache page_cache_;
   mutable std::mutex mutex_;
   std::uint64_t generation_ = 1;
   std::uint64_t phase_index_ = 0;
+  std::uint64_t entry_generation_ = 0;
+  std::optional<std::pair<RunId, TableGenerations>> table_generations_;
   std::vector<CallPointer> calls_;
   std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
   std::atomic<bool> has_checkpoint_request_ = false;

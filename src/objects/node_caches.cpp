@@ -110,8 +110,10 @@ std::shared_ptr<const CachePartition> NodeCaches::open_partition(const Name& nam
                                                                  std::uint64_t generation,
                                                                  std::uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
+  const bool lacks_memory = !entries_.contains(name) && choose_max_bytes(layout) < layout.max_bytes;
   std::erase_if(entries_, [&](const auto& entry) {
-    return entry.first != name && entry.second.last_generation + max_unused_generation_count < generation;
+    return entry.first != name && entry.second.last_generation + max_unused_generation_count < generation &&
+           (entry.second.lifetime == CacheLifetime::execution || lacks_memory);
   });
   Entry& entry = entries_[name];
   free_earlier_partitions(entry, epoch);
@@ -140,7 +142,7 @@ void NodeCaches::free_earlier_partitions(Entry& entry, std::uint64_t epoch) {
 }
 
 void NodeCaches::create_store(Entry& entry, const CacheLayout& layout) const {
-  entry = {};
+  entry = {.lifetime = layout.lifetime};
   entry.max_bytes = choose_max_bytes(layout);
   if (layout.has_fixed_size) {
     entry.store =

@@ -29,7 +29,8 @@ class NodeCaches {
   explicit NodeCaches(MemoryReader read_available_bytes = {})
       : read_available_bytes_(std::move(read_available_bytes)) {}
 
-  /// Creates the store if necessary, and drops those that recent generations have not opened. Each `epoch`
+  /// Creates the store if necessary, and drops those that recent generations have not opened: all whose
+  /// entries have expired, and the others if a new store needs their memory. Each `epoch`
   /// has its own partition. That of an earlier epoch lasts while a worker holds it, since its running task
   /// may rely on it.
   std::shared_ptr<const CachePartition> open_partition(const Name& name, const CacheLayout& layout,
@@ -37,6 +38,7 @@ class NodeCaches {
 
  private:
   struct Entry {
+    CacheLifetime lifetime = CacheLifetime::execution;
     std::shared_ptr<CacheStore> store;
     std::uint64_t max_bytes = 0;
     std::uint64_t last_generation = 0;

@@ -62,6 +62,7 @@ void ObjectMachine::Shared::publish_status() {
                            store.get_stamps().get_memory_bytes(),
                        relaxed);
   object_count.store(store.get_object_count(), relaxed);
+  has_tables.store(store.has_tables(), relaxed);
   has_kept_records.store(!state.get_log().get_kept_records().empty(), relaxed);
   large_set_up_phase_index.store(store.find_set_up_phase(min_large_set_up_bytes).value_or(UINT64_MAX),
                                  relaxed);
@@ -135,6 +136,11 @@ ObjectMachine::PendingResult<Bytes> ObjectMachine::list_held_updates() {
   run_operation(is_never_brief, 0,
                 [batch](Shared& shared) { *batch = shared.state.get_store().list_held_updates(); });
   return {.value = batch, .ticket = strand_.get_last_ticket()};
+}
+
+void ObjectMachine::read_store(std::size_t byte_count, std::function<void(const ObjectStore&)> read) {
+  strand_.post_operation([shared = shared_, read = std::move(read)] { read(shared->state.get_store()); },
+                         byte_count);
 }
 
 void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, ChannelWriter& /*channels*/) {

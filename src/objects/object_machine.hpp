@@ -61,6 +61,9 @@ class ObjectMachine final : public ShardMachine {
   PendingResult<Bytes> list_held_updates();
   [[nodiscard]] bool has_finished(Strand::Ticket ticket) const { return strand_.has_finished(ticket); }
 
+  /// Calls `read` on the executor, behind the pending operations. It counts as `byte_count` of them.
+  void read_store(std::size_t byte_count, std::function<void(const ObjectStore&)> read);
+
   /// Returns null if no watched record has changed since the last call.
   Result<std::vector<BoundUpdate>> take_bound_updates();
 
@@ -70,6 +73,7 @@ class ObjectMachine final : public ShardMachine {
   // These describe the state after the latest finished operation.
 
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
+  [[nodiscard]] bool has_tables() const { return shared_->has_tables; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_kept_records() const { return shared_->has_kept_records; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
@@ -98,6 +102,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::uint64_t> object_count = 0;
     std::atomic<std::uint64_t> large_set_up_phase_index = UINT64_MAX;
     std::atomic<std::size_t> session_count = 0;
+    std::atomic<bool> has_tables = false;
     std::atomic<bool> has_bound_updates = false;
     std::atomic<bool> has_kept_records = false;
     std::atomic<bool> has_held_updates = false;

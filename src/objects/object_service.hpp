@@ -7,8 +7,10 @@
 #include "objects/bound_spreader.hpp"
 #include "objects/call_router.hpp"
 #include "objects/constant_cache.hpp"
+#include "objects/hedged_reader.hpp"
 #include "objects/home_service.hpp"
 #include "objects/read_batcher.hpp"
+#include "objects/table_server.hpp"
 #include "objects/update_forwarder.hpp"
 
 namespace lifeline::detail {
@@ -59,6 +61,7 @@ class ObjectService final : private RequestSender {
  private:
   void send_request(const Route& route, const ObjectRequest& request) override;
   void on_stall(const Route& route) override;
+  void on_entry_read(const Call& call, std::size_t entry_size) override;
   void on_request(const Sender& sender, ObjectRequest request);
   void on_reply(const Sender& sender, ObjectReply reply);
   void on_term_query(const Sender& sender, const TermQuery& query);
@@ -66,6 +69,7 @@ class ObjectService final : private RequestSender {
   void process_calls();
   void begin_generation(std::uint64_t phase_index);
   void submit_call(CallPointer call);
+  void poll_destructions(Report& report);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
                    bool includes_table = true);
   [[nodiscard]] bool can_be_home(NodeId node) const;
@@ -75,14 +79,19 @@ class ObjectService final : private RequestSender {
   FailureDetector& detector_;
   ObjectGateway& gateway_;
   CallRouter router_;
-  ReadBatcher read_batcher_{context_, [this](CallPointer call) { router_.submit_call(std::move(call)); }};
+  PageFetcher pages_{context_, messenger_, router_.get_routes(), gateway_};
+  HedgedReader hedged_reader_{context_, messenger_, router_, pages_};
+  ReadBatcher read_batcher_{context_,
+                            [this](CallPointer call) { hedged_reader_.submit_call(std::move(call)); }};
   BoundSpreader bounds_;
   ConstantCache constants_;
   HomeService home_;
   UpdateForwarder forwarder_;
+  TableServer table_server_;
   std::optional<std::uint64_t> phase_index_;
-  std::deque<CallPointer> calls_;    ///< Bounded by the workers' CallWindow.
-  std::deque<ObjectReply> replies_;  ///< Bounded by the batches that the router has sent.
+  std::deque<CallPointer> calls_;          ///< Bounded by the workers' CallWindow.
+  std::deque<ObjectReply> replies_;        ///< Bounded by the batches that the router has sent.
+  std::vector<CallPointer> destructions_;  ///< Of tables. They wait for a view (R281).
   bool is_speculating_ = false;
   PollBudget call_budget_;
   PollBudget reply_budget_;

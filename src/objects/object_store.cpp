@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <new>
+#include <ranges>
 #include <stdexcept>
 #include <utility>
 
@@ -130,6 +131,15 @@ ObjectStore::~ObjectStore() {
 std::optional<StoredObject> ObjectStore::find_object(const ObjectKey& key) const {
   const auto group = groups_.find(key.group);
   return group == groups_.end() ? std::nullopt : group->second.find_object(key.address);
+}
+
+const ObjectTable* ObjectStore::find_table(std::uint64_t group) const {
+  const auto entry = groups_.find(group);
+  return entry != groups_.end() && is_table_group(group) ? &entry->second : nullptr;
+}
+
+bool ObjectStore::has_tables() const {
+  return std::ranges::any_of(std::views::keys(groups_), is_table_group);
 }
 
 bool ObjectStore::has_objects(std::uint64_t group) const {

@@ -101,6 +101,10 @@ class ObjectStore {
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
   void mark_version_1_values();
 
+  /// Returns this store's entries of the Table with `group`, or null.
+  [[nodiscard]] const ObjectTable* find_table(std::uint64_t group) const;
+  [[nodiscard]] bool has_tables() const;
+
   [[nodiscard]] std::uint64_t get_object_count() const;
   /// Both are estimates.
   [[nodiscard]] std::uint64_t get_capture_bytes() const;
@@ -140,6 +144,7 @@ class ObjectStore {
   static constexpr std::uint64_t refused_client_group =
       14;  ///< For each object, a vector of ClientId (R221).
 
+  static bool is_table_group(std::uint64_t group) { return group % 2 == 1; }
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);

@@ -280,6 +280,14 @@ std::vector<CallPointer> RequestStream::change_range(HashRange range) {
   return calls;
 }
 
+void RequestStream::visit_calls(const std::function<void(CallPointer&)>& visit) {
+  std::ranges::for_each(refused_calls_, visit);
+  for (Batch& batch : batches_) {
+    std::ranges::for_each(batch.entries, visit, &Entry::call);
+  }
+  std::ranges::for_each(queue_, visit);
+}
+
 void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_session) {
   if (ends_session || !batches_.empty()) {
     session_ = opening_request_id_ = term_ = 0;

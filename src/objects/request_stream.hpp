@@ -18,6 +18,9 @@ class RequestSender {
 
   /// Called in each poll while a request to `route` is unanswered for longer than the retry interval.
   virtual void on_stall(const Route& route) = 0;
+
+  /// Precedes the completion of a `read` that has found a table entry of `entry_size` bytes.
+  virtual void on_entry_read(const Call& /*call*/, std::size_t /*entry_size*/) {}
 };
 
 struct StreamSettings {
@@ -56,6 +59,14 @@ class RequestStream {
   /// The range for which the calls were routed. While the route has another, no new batch is sent.
   [[nodiscard]] const HashRange& get_range() const { return range_; }
   [[nodiscard]] bool has_batch() const { return !batches_.empty(); }
+
+  /// Returns the time since which no batch was answered, or `never` if none waits.
+  [[nodiscard]] Time get_stall_time() const {
+    return batches_.empty() || has_progressed_ ? never : progress_time_;
+  }
+
+  /// `visit` may replace a call by one with the same operation.
+  void visit_calls(const std::function<void(CallPointer&)>& visit);
 
   /// Whether a shard may have executed a batch whose results are missing.
   [[nodiscard]] bool has_unresolved_batch() const {

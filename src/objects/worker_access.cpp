@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "lifeline/objects/constant.hpp"
+#include "objects/table_messages.hpp"
 #include "wire/hash.hpp"
 #include "wire/user_code.hpp"
 
@@ -56,14 +57,16 @@ class WorkerAccess::BlockingScope {
 };
 
 void WorkerAccess::begin_phase(const Phase& phase) {
+  const auto [generation, proposer, entry_generation] = gateway_->get_session(phase.index);
   // R36: the entries of tasks that were rolled back, and those that they still insert, are invisible.
-  exchange_cache_scope({cache_scope_.caches,
-                        phase.execution_number != 0 ? phase.execution_number : cache_scope_.generation + 1});
+  const std::uint64_t execution =
+      phase.execution_number != 0 ? phase.execution_number : cache_scope_.generation + 1;
+  exchange_cache_scope(
+      {cache_scope_.caches, execution, entry_generation != 0 ? entry_generation : execution});
   bounds_.clear();
   constants_.clear();
   confirmations_.clear();
   next_publication_.reset();
-  const auto [generation, proposer] = gateway_->get_session(phase.index);
   generation_ = generation;
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
@@ -156,7 +159,26 @@ PhaseOutcome WorkerAccess::run_set_up(const Phase& phase, const std::function<Ph
   return outcome;
 }
 
+PageLookup WorkerAccess::find_paged_entry(const ObjectKey& key, TypeId type, Bytes& entry) {
+  return page_reader_.find_entry(generation_, key, type, entry);
+}
+
+bool WorkerAccess::complete_from_pages(Call& call) {
+  Bytes entry;
+  const PageLookup lookup =
+      is_entry_call(call) ? find_paged_entry(call.key, call.type, entry) : PageLookup::missing;
+  if (lookup == PageLookup::missing) {
+    return false;
+  }
+  call.entry_cache = lookup == PageLookup::repeated ? call.entry_cache : CacheHandle();
+  complete_call(call, CallStatus::ok, entry);
+  return true;
+}
+
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
+  if (!is_set_up && complete_from_pages(*call)) {
+    return;
+  }
   if (is_set_up) {
     call->set_up_step = ++set_up_step_count_;
   } else if (proposer_) {
@@ -243,10 +265,16 @@ const CacheHandle* WorkerAccess::load_cache(ObjectAddress address, const void* t
   }
   auto& [partition, handle] = open_caches_[{address, type}];
   if (!partition) {
+    const bool is_of_execution = layout.lifetime == CacheLifetime::execution;
+    const bool is_of_process = layout.lifetime == CacheLifetime::process;
+    NodeCaches& caches = is_of_process ? *process_caches_ : *cache_scope_.caches;
+    // The generations of another scope do not tell which of these caches are unused.
+    const std::uint64_t use_generation = &caches == cache_scope_.caches.get() ? cache_scope_.generation : 0;
     partition =
-        cache_scope_.caches->open_partition({address, type}, layout, cache_scope_.generation, cache_epoch_);
+        caches.open_partition({address, type}, layout, use_generation, is_of_execution ? cache_epoch_ : 0);
+    const std::uint64_t lasting_generation = is_of_process ? 1 : cache_scope_.entry_generation;
     handle = {.store = partition->store.get(),
-              .generation = cache_scope_.generation,
+              .generation = is_of_execution ? cache_scope_.generation : lasting_generation,
               .partition = partition->index};
   }
   return &handle;
@@ -265,7 +293,8 @@ const void* WorkerAccess::load_constant(ObjectAddress address, TypeId type, std:
       blocking_scope.emplace(*this);
       const ConstantHandle handle{
           .id_high = address.id_high, .id_low = address.id_low, .chunk_count = chunk_count};
-      constant->value = decode_constant(fetch_constant(*this, handle, Opcode::read_constant));
+      ConstantReader reader(*this, handle, Opcode::read_constant);
+      constant->value = decode_constant(reader);
     }
     value = constant->value;
   }

@@ -19,7 +19,7 @@ class WorkerAccess : public ObjectAccess {
   /// Only the workers of a node may share `caches`, since only their phases have an `execution_number`.
   explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway,
                         std::shared_ptr<NodeCaches> caches = std::make_shared<NodeCaches>())
-      : gateway_(std::move(gateway)), cache_scope_{.caches = std::move(caches)} {}
+      : gateway_(std::move(gateway)), process_caches_(std::move(caches)) {}
 
   void begin_phase(const Phase& phase) override;
   void set_cache_epoch(std::uint64_t cache_epoch) override;
@@ -38,6 +38,7 @@ class WorkerAccess : public ObjectAccess {
   const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                             ConstantDecoder decode_constant) override;
   const CacheHandle* load_cache(ObjectAddress address, const void* type, const CacheLayout& layout) override;
+  PageLookup find_paged_entry(const ObjectKey& key, TypeId type, Bytes& entry) override;
 
   /// Present while set-up code runs.
   std::optional<ConstantCollector>& get_constant_collector() { return constant_collector_; }
@@ -49,6 +50,7 @@ class WorkerAccess : public ObjectAccess {
   struct CacheScope {
     std::shared_ptr<NodeCaches> caches;
     std::uint64_t generation = 0;
+    std::uint64_t entry_generation = 0;  ///< Of CacheLifetime::tables.
   };
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
@@ -65,6 +67,8 @@ class WorkerAccess : public ObjectAccess {
  private:
   class BlockingScope;
 
+  /// Returns whether the node's pages have completed `call`.
+  bool complete_from_pages(Call& call);
   void track_provisional_value(Call& call);
   void track_uncommitted_update(Call& call);
   /// Precedes every addition to `confirmations_`.
@@ -73,7 +77,9 @@ class WorkerAccess : public ObjectAccess {
   void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
 
   std::shared_ptr<ObjectGateway> gateway_;
-  CacheScope cache_scope_;
+  std::shared_ptr<NodeCaches> process_caches_;  ///< Hold those of CacheLifetime::process in every scope.
+  CacheScope cache_scope_{.caches = process_caches_};
+  PageCache::Reader page_reader_{gateway_->get_page_cache()};
   std::uint64_t cache_epoch_ = 0;
   std::map<NodeCaches::Name, std::pair<std::shared_ptr<const CachePartition>, CacheHandle>> open_caches_;
   CallWindow window_;

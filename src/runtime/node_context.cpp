@@ -42,7 +42,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
       log_(settings_.event_log_path),
       object_gateway_(std::make_shared<ObjectGateway>(
           send_notification,
-          [](std::shared_ptr<void> garbage) { get_thread_pool().dispose_value(std::move(garbage)); })),
+          [](std::shared_ptr<void> garbage) { get_thread_pool().dispose_value(std::move(garbage)); },
+          read_allocatable_bytes)),
       workers_(program_,
                {.worker_count = settings_.worker_count,
                 .process_start_time = to_time_point(start_time),
@@ -54,7 +55,12 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                     },
                 .get_release_time = get_release_time,
                 .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },
-                .get_resident_bytes = get_resident_bytes,
+                // Spare threads may enlarge the process by a share, toward which table pages do not count.
+                .get_resident_bytes =
+                    [gateway = object_gateway_] {
+                      return get_resident_bytes() -
+                             static_cast<std::int64_t>(gateway->get_page_cache().get_byte_count());
+                    },
                 .process_signals = process_program_ ? process_program_->get_signals() : nullptr}) {}
 
 void NodeContext::end_worker_processes() {

@@ -89,6 +89,11 @@ enum class MessageType : std::uint8_t {
   term_confirmation,
   membership_query,
   membership_confirmation,
+  entry_request,
+  entry_reply,
+  page_request,
+  page_reply,
+  commit_notice,
   // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
   // never sees them.
   first_runtime_type = 128,

@@ -14,6 +14,7 @@ lifeline_add_program(lifeline-unsigned-key-search NO_INSTALL SOURCES key_upgrade
 target_compile_definitions(lifeline-unsigned-key-search PRIVATE LIFELINE_SAMPLE_HAS_UNSIGNED_KEY)
 lifeline_add_program(lifeline-equal-files-search NO_INSTALL SOURCES equal_files_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-value-search NO_INSTALL SOURCES value_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-table-search NO_INSTALL SOURCES table_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-cache-search NO_INSTALL SOURCES cache_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-derived-search NO_INSTALL SOURCES derived_search.cpp DEPENDS lifeline::lifeline)

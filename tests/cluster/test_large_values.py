@@ -63,6 +63,16 @@ def test_rounds_and_constants_that_have_ended_are_released(cluster):
     assert event["statistics"]["peak_resident_bytes"] < 60 * 2_000_000
 
 
+def test_joiner_holds_a_large_constant_once_beside_its_replicas(cluster):
+    sizes = dict(constant_size=150 << 20)
+    cluster.start_busy_nodes(1, *make_arguments(**sizes), "--task-us", 150_000, worker_count=1)
+    cluster.wait_for_status(lambda status: status["task_count"] > 2, "the tasks of the round")
+    joiner = cluster.start_node(worker_count=4)
+    cluster.wait_for_tasks([joiner])
+    assert joiner.read_peak_memory_mib() < 2.8 * 150
+    cluster.assert_finished(make_result(**sizes))
+
+
 def start_nodes_with_slow_result_sync(cluster, delay_s, *arguments):
     library = BIN_DIRECTORY / "libslow-result-sync.so"
     cluster.command_prefix = ["env", f"LD_PRELOAD={library}", f"RESULT_SYNC_DELAY_MS={delay_s * 1000:.0f}"]

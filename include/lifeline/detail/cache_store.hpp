@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "lifeline/detail/bytes.hpp"
 
@@ -130,15 +131,15 @@ class WordStore final : public CacheStore {
     Word* words;
     std::size_t slot_size;
 
-    [[nodiscard]] Word load_word(std::size_t index) const {
+    [[nodiscard, gnu::always_inline]] Word load_word(std::size_t index) const {
       return std::atomic_ref(words[index]).load(std::memory_order_acquire);
     }
-    void store_word(std::size_t index, Word word) const {
+    [[gnu::always_inline]] void store_word(std::size_t index, Word word) const {
       std::atomic_ref(words[index]).store(word, std::memory_order_release);
     }
     [[nodiscard]] std::size_t get_offset(std::size_t slot) const { return header_size + (slot * slot_size); }
 
-    void store_words(std::size_t offset, const auto& source) const {
+    [[gnu::always_inline]] void store_words(std::size_t offset, const auto& source) const {
       for (const Word word : source) {
         store_word(offset++, word);
       }
@@ -148,22 +149,28 @@ class WordStore final : public CacheStore {
       return (load_word(tags_index) >> (8 * slot)) & 0xFFU;
     }
 
-    void store_tag(std::size_t slot, Word tag) const {
+    [[gnu::always_inline]] void store_tag(std::size_t slot, Word tag) const {
       store_word(tags_index, (load_word(tags_index) & ~(Word{0xFF} << (8 * slot))) | (tag << (8 * slot)));
     }
 
+    /// The compiler unrolls no loop of atomic loads.
+    template <std::size_t... Indices>
+    [[nodiscard, gnu::always_inline]] bool has_words([[maybe_unused]] std::size_t offset,
+                                                     [[maybe_unused]] const auto& expected,
+                                                     std::index_sequence<Indices...> /*indices*/) const {
+      return (Word{0} | ... | (load_word(offset + Indices) ^ expected[Indices])) == 0;
+    }
+
     /// Returns the offset of `key` with `tag`, or 0.
-    [[nodiscard, gnu::always_inline]] std::size_t find_key(Word tag, const auto& key) const {
+    template <std::size_t KeySize>
+    [[nodiscard, gnu::always_inline]] std::size_t find_key(Word tag,
+                                                           std::span<const Word, KeySize> key) const {
       const Word differences = load_word(tags_index) ^ (tag * low_bits);
       // An empty slot differs in its high bit, so it never matches. No byte borrows from the next.
       for (Word flags = ~((differences | high_bits) - low_bits) & ~differences & high_bits; flags != 0;
            flags &= flags - 1) {
         const std::size_t offset = get_offset(get_first_slot(flags));
-        Word difference = 0;
-        for (std::size_t index = 0; index < key.size(); ++index) {
-          difference |= load_word(offset + index) ^ key[index];
-        }
-        if (difference == 0) [[likely]] {
+        if (has_words(offset, key, std::make_index_sequence<KeySize>())) [[likely]] {
           return offset;
         }
       }
@@ -183,10 +190,10 @@ class WordStore final : public CacheStore {
       }
     }
 
-    void unlock() const { store_word(version_index, load_word(version_index) + 1); }
+    [[gnu::always_inline]] void unlock() const { store_word(version_index, load_word(version_index) + 1); }
   };
 
-  static Word hash_key(const auto& key) {
+  [[gnu::always_inline]] static Word hash_key(const auto& key) {
     const auto fold_product = [](Word word) {
       __extension__ const auto product = static_cast<unsigned __int128>(word) * 0x9E3779B97F4A7C15U;
       return static_cast<Word>(product) ^ static_cast<Word>(product >> 64U);

@@ -36,7 +36,7 @@ inline constexpr bool can_report_objects<Context<Search>> =
     (HasNextRound<Search> || HasSetUpReport<Search>) && !EmitsSolutions<Search>;
 
 /// A bag that runs outside a job, for example to estimate the progress, has no service.
-inline ObjectAccess* get_object_access(WorkerService* service) {
+[[gnu::always_inline]] inline ObjectAccess* get_object_access(WorkerService* service) {
   if (service == nullptr) [[unlikely]] {
     throw_object_error(CallStatus::cancelled);
   }
@@ -53,7 +53,7 @@ inline const bool set_up_call_registration = is_set_up_context<Context> && (has_
 class Caller {
  public:
   template <WorkerContext Context>
-  Caller(Context& context)
+  [[gnu::always_inline]] Caller(Context& context)
       : executor_(get_object_access(context.get_service())),
         is_set_up_(is_set_up_context<Context>),
         is_task_(is_task_context<Context>),
@@ -105,7 +105,7 @@ struct SetupCaller : Caller {
 
 struct TaskCaller {
   template <AnyContext Context>
-  TaskCaller(Context& context) {
+  [[gnu::always_inline]] TaskCaller(Context& context) {
     static_assert(is_task_context<Context>,
                   "lifeline: only tasks have local copies; use `read` in set-up code and in a client");
     if constexpr (is_task_context<Context>) {

@@ -94,14 +94,30 @@ using BoundCell = std::atomic<std::uint64_t>;
 /// Which solutions of other workers a local copy of a record includes.
 enum class RecordScope : std::uint8_t { committed, provisional };
 
-using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
+class ConstantReader;
+using ConstantDecoder = std::shared_ptr<const void> (*)(ConstantReader&);
 
 /// Its address differs for each `Kind`.
 template <typename Kind>
 inline std::uint16_t type_tag = 0;  // NOLINT(*-avoid-non-const-global-variables): linkers merge constants.
 
+/// For how long the entries of a cache stay visible.
+enum class CacheLifetime : std::uint8_t {
+  execution,  ///< Until the phase ends, a node leaves, or tasks are rolled back (R36).
+  tables,     ///< Until set-up code destroys a Table, or the run ends (R281).
+  process,
+};
+
+/// The outcome of a lookup in the pages that a node has of a Table.
+enum class PageLookup : std::uint8_t {
+  missing,
+  found,
+  repeated,  ///< The worker has recently found the same entry, so it is worth a slot in the faster cache.
+};
+
 /// What a node needs to create the store of a cache.
 struct CacheLayout {
+  CacheLifetime lifetime = CacheLifetime::execution;
   bool has_fixed_size = false;  ///< It then gets a WordStore, and otherwise a ByteStore.
   std::size_t key_word_count = 0;
   std::size_t value_word_count = 0;
@@ -126,7 +142,7 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   /// Returns the BoundCell, constant or CacheHandle of `address`, which `load` supplies once per phase.
   /// `load` returns an address that stays valid until the phase ends.
   template <typename Kind, typename Loader>
-  const void* get_local_copy(const ObjectAddress& address, Loader load) {
+  [[gnu::always_inline]] const void* get_local_copy(const ObjectAddress& address, Loader load) {
     CacheLine& line = cache_[address.id_low % cache_line_count];
     // References of different types to one address must not share a copy.
     if (line.id_high != address.id_high || line.id_low != address.id_low || line.type != &type_tag<Kind>)
@@ -144,6 +160,10 @@ class ObjectAccess : public WorkerService, public CallExecutor {
                                     ConstantDecoder decode_constant) = 0;
   virtual const CacheHandle* load_cache(ObjectAddress address, const void* type,
                                         const CacheLayout& layout) = 0;
+  /// A shortcut for a task's `read` of a table entry. Without it, start_call() gives the same result.
+  virtual PageLookup find_paged_entry(const ObjectKey& /*key*/, TypeId /*type*/, Bytes& /*entry*/) {
+    return PageLookup::missing;
+  }
 
   Bytes take_deferred_updates() override;
   /// The confirmations of a derived class may belong to the running task, so they stay.

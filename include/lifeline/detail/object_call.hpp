@@ -140,7 +140,8 @@ struct Call {
   std::uint64_t set_up_step = 0;   ///< Numbers the calls of set-up code from 1; otherwise 0.
   Bytes argument;
   std::optional<UpdateOrigin> origin;
-  CacheHandle entry_cache;  ///< Where a task remembers the entry of a Table that is the result.
+  CacheHandle entry_cache;     ///< Where a task remembers the entry of a Table that is the result.
+  std::uint64_t key_word = 0;  ///< The key of that entry, if it is an integer.
 
   CallStatus status = CallStatus::ok;
   Bytes result;

@@ -16,11 +16,12 @@ class TypedCache {
 
   /// Returns the cache of `address` and `Kind`. The first worker of a node to ask creates it with these
   /// limits.
-  template <typename Kind>
+  template <typename Kind, CacheLifetime Lifetime>
   [[gnu::always_inline]] static TypedCache open_cache(ObjectAccess& access, const ObjectAddress& address,
                                                       std::uint64_t max_bytes, std::uint64_t memory_divisor) {
-    const void* handle = access.get_local_copy<Kind>(
-        address, [&] { return load_handle(access, address, &type_tag<Kind>, max_bytes, memory_divisor); });
+    const void* handle = access.get_local_copy<Kind>(address, [&]() __attribute__((always_inline)) {
+      return load_handle(access, address, &type_tag<Kind>, Lifetime, max_bytes, memory_divisor);
+    });
     return TypedCache(*static_cast<const CacheHandle*>(handle));
   }
 
@@ -43,7 +44,8 @@ class TypedCache {
   }
 
   [[nodiscard, gnu::always_inline]] std::optional<Value> find_value(const Key& key) const {
-    return find_encoding(key, [](BytesView encoding) { return decode<Value>(encoding); });
+    return find_encoding(
+        key, [](BytesView encoding) __attribute__((always_inline)) { return decode_value(encoding); });
   }
 
   void insert_encoding(const Key& key, BytesView encoding) const {
@@ -70,15 +72,29 @@ class TypedCache {
 
   [[gnu::noinline, gnu::cold]] static const CacheHandle* load_handle(ObjectAccess& access,
                                                                      ObjectAddress address, const void* type,
+                                                                     CacheLifetime lifetime,
                                                                      std::uint64_t max_bytes,
                                                                      std::uint64_t memory_divisor) {
-    CacheLayout layout{
-        .has_fixed_size = has_fixed_size, .max_bytes = max_bytes, .memory_divisor = memory_divisor};
+    CacheLayout layout{.lifetime = lifetime,
+                       .has_fixed_size = has_fixed_size,
+                       .max_bytes = max_bytes,
+                       .memory_divisor = memory_divisor};
     if constexpr (has_fixed_size) {
       layout.key_word_count = WordsOf<Key>().size();
       layout.value_word_count = WordsOf<Value>().size();
     }
     return access.load_cache(address, type, layout);
+  }
+
+  /// In a large program, the compiler leaves a Decoder out of line.
+  [[gnu::always_inline]] static Value decode_value(BytesView encoding) {
+    if constexpr (has_fixed_size && is_raw<Value>()) {
+      Value value{};
+      std::memcpy(static_cast<void*>(&value), encoding.data(), sizeof(Value));
+      return value;
+    } else {
+      return decode<Value>(encoding);
+    }
   }
 
   [[nodiscard]] Bytes encode_store_key(const Key& key) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+#include <deque>
 #include <memory>
 
 #include "lifeline/objects/reference.hpp"
@@ -31,8 +33,47 @@ template <typename T>
 inline const bool constant_registration = enable_constant_collection();
 
 ConstantHandle store_constant(SetupCaller caller, const ObjectType& type, BytesView bytes);
-Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode);
 CallPointer make_destruction_call(ConstantHandle handle);
+
+/// Fetches the chunks of a constant in order, with a bounded number in transit.
+class ConstantReader {
+ public:
+  /// `opcode` is `read` or `read_constant`. Throws ObjectError, as the other functions do.
+  ConstantReader(Caller caller, ConstantHandle handle, Opcode opcode);
+
+  /// The result is valid until the next call, and empty at the end.
+  BytesView read_chunk();
+  Bytes read_remainder();
+
+ private:
+  Caller caller_;
+  ConstantHandle handle_;
+  Opcode opcode_;
+  std::uint32_t started_count_ = 0;
+  std::deque<Future<BytesView>> futures_;  ///< The first holds the previous chunk, if there was one.
+};
+
+/// An array of plain values takes each chunk as it arrives, so its encoding is never in memory.
+template <typename T>
+std::shared_ptr<const void> decode_constant(ConstantReader& reader) {
+  if constexpr (get_encoding<T>() == Encoding::container &&
+                (is_specialization<T, std::vector> || is_specialization<T, std::basic_string>)) {
+    using Element = typename T::value_type;
+    if constexpr (std::ranges::contiguous_range<T> && is_raw<Element>()) {
+      auto values = std::make_shared<T>();
+      Decoder header(reader.read_chunk());
+      values->reserve(header.read_length());
+      std::size_t byte_count = 0;
+      for (BytesView chunk = header.get_remainder(); !chunk.empty(); chunk = reader.read_chunk()) {
+        values->resize((byte_count + chunk.size() + sizeof(Element) - 1) / sizeof(Element));
+        std::memcpy(reinterpret_cast<char*>(values->data()) + byte_count, chunk.data(), chunk.size());
+        byte_count += chunk.size();
+      }
+      return values;
+    }
+  }
+  return std::make_shared<const T>(decode<T>(reader.read_remainder()));
+}
 
 }  // namespace detail
 
@@ -58,15 +99,13 @@ class GlobalRef<Constant<T>> {
     const detail::ObjectAddress address = handle_.get_address();
     return *static_cast<const T*>(caller.access->get_local_copy<Constant<T>>(address, [&] {
       return caller.access->load_constant(address, detail::get_type_id<Constant<T>>(), handle_.chunk_count,
-                                          [](detail::BytesView bytes) -> std::shared_ptr<const void> {
-                                            return std::make_shared<const T>(detail::decode<T>(bytes));
-                                          });
+                                          &detail::decode_constant<T>);
     }));
   }
 
   /// Fetches the value from its homes.
   [[nodiscard]] T read(detail::Caller caller) const {
-    return detail::decode<T>(detail::fetch_constant(caller, handle_, detail::Opcode::read));
+    return detail::decode<T>(detail::ConstantReader(caller, handle_, detail::Opcode::read).read_remainder());
   }
 
   void destroy(detail::SetupCaller caller) const {

@@ -139,17 +139,15 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
 
   /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record. The value
   /// of another worker counts once its task has committed.
-  [[nodiscard]] Value get_cached_bound(detail::TaskCaller caller) const {
+  [[nodiscard, gnu::always_inline]] Value get_cached_bound(detail::TaskCaller caller) const {
     return watch_bound(caller).get_value();
   }
 
   /// For a loop that reads the cached bound many times.
-  [[nodiscard]] CachedBound<Value> watch_bound(detail::TaskCaller caller) const {
+  [[nodiscard, gnu::always_inline]] CachedBound<Value> watch_bound(detail::TaskCaller caller) const {
     require_record_operations();
-    const void* cell = caller.access->template get_local_copy<State>(this->get_address(), [&] {
-      return caller.access->load_bound(this->get_address(), GlobalRef::get_type_id(),
-                                       [] { return detail::encode(State{}); });
-    });
+    const void* cell = caller.access->template get_local_copy<State>(
+        this->get_address(), [&]() __attribute__((always_inline)) { return load_bound(*caller.access); });
     return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
   }
 
@@ -165,6 +163,11 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   }
 
  private:
+  [[gnu::noinline, gnu::cold]] const detail::BoundCell* load_bound(detail::ObjectAccess& access) const {
+    return access.load_bound(this->get_address(), GlobalRef::get_type_id(),
+                             [] { return detail::encode(State{}); });
+  }
+
   [[nodiscard]] State get_local_record(detail::TaskCaller caller, detail::RecordScope scope) const {
     static_cast<void>(watch_bound(caller));
     const detail::Bytes record = caller.access->get_cached_record(this->get_address(), scope);

@@ -9,8 +9,8 @@
 namespace lifeline {
 
 /// A map whose entries are striped over the shards and never change. Two keys are equal if all their fields
-/// are. A key or an owner that contains a NaN throws std::domain_error. A node remembers the entries that its
-/// tasks have got, until the round ends.
+/// are. A key or an owner that contains a NaN throws std::domain_error. A node keeps the entries that its
+/// tasks have got, and whole pages of a table that they often read, until `destroy`.
 template <typename Key, typename Value>
 struct Table;
 
@@ -32,18 +32,21 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
       : NamedRef(detail::make_keyed_name<Table<Key, Value>>(name, key)) {}
 
   [[nodiscard, gnu::always_inline]] std::optional<Value> find(detail::Caller caller, KeyParameter key) const {
-    const detail::ObjectKey entry_key = make_key(key);
     if (detail::ObjectAccess* access = caller.get_task_access()) {
-      if (std::optional<Value> value = open_entry_cache(*access).find_value(get_entry_id(entry_key)))
-          [[likely]] {
+      if (std::optional<Value> value = open_entry_cache(*access).find_value(make_entry_id(key))) [[likely]] {
         return value;
       }
     }
-    return start_find(caller, entry_key).get_result();
+    return find_uncached_entry(caller, key);
   }
 
   Future<std::optional<Value>> find_async(detail::Caller caller, KeyParameter key) const {
-    return start_find(caller, make_key(key));
+    return start_entry_call<std::optional<Value>>(
+        caller, key, detail::Opcode::read, {}, [](const detail::Call& call) {
+          return call.status == detail::CallStatus::not_found
+                     ? std::nullopt
+                     : std::optional<Value>(detail::decode<Value>(remember_entry(call)));
+        });
   }
 
   template <typename Range>
@@ -60,7 +63,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
 
   Future<Value> get_or_insert_async(detail::Caller caller, KeyParameter key, ValueParameter value) const {
     return start_entry_call<Value>(
-        caller, make_key(key), detail::Opcode::get_or_insert, detail::encode<Value>(value),
+        caller, key, detail::Opcode::get_or_insert, detail::encode<Value>(value),
         [](const detail::Call& call) { return detail::decode<Value>(remember_entry(call)); });
   }
 
@@ -77,8 +80,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
       static_cast<void>(&detail::type_use_registration<Table<Key, Value>, detail::TypeUse::ambiguous_key>);
     }
     return start_entry_call<bool>(
-        caller, make_key(key), detail::Opcode::get_or_insert,
-        detail::encode_key<Value>(owner, "the owner of a claim"),
+        caller, key, detail::Opcode::get_or_insert, detail::encode_key<Value>(owner, "the owner of a claim"),
         [](const detail::Call& call) { return remember_entry(call) == call.argument; });
   }
 
@@ -90,34 +92,54 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
 
   /// Removes all entries.
   void destroy(detail::SetupCaller caller) const {
-    start_entry_call(caller, make_key({}), detail::Opcode::destroy_group, {},
-                     &detail::decode_call_result<void>)
+    start_entry_call(caller, {}, detail::Opcode::destroy_group, {}, &detail::decode_call_result<void>)
         .get_result();
   }
 
  private:
-  /// A home identifies an entry by its table and this hash of its key too.
-  using EntryId = std::array<std::uint64_t, 3>;
+  /// The cache identifies an entry by its table and an integer key, which spares a lookup the hash. For any
+  /// other key it uses the hash by which the home knows the entry.
+  static constexpr bool has_word_key =
+      std::is_integral_v<Key> && sizeof(std::conditional_t<std::is_integral_v<Key>, Key, char>) <= 8;
+  using EntryId = std::array<std::uint64_t, has_word_key ? 2 : 3>;
   using EntryCache = detail::TypedCache<EntryId, Value>;
 
-  static EntryId get_entry_id(const detail::ObjectKey& key) {
-    return {key.group, key.address.id_high, key.address.id_low};
+  static std::uint64_t get_key_word(const Key& key) {
+    if constexpr (has_word_key) {
+      return static_cast<std::uint64_t>(+key);
+    } else {
+      return 0;
+    }
+  }
+
+  static EntryId get_entry_id(const detail::ObjectKey& entry_key, std::uint64_t key_word) {
+    if constexpr (has_word_key) {
+      return {entry_key.group, key_word};
+    } else {
+      return {entry_key.group, entry_key.address.id_high, entry_key.address.id_low};
+    }
+  }
+
+  [[nodiscard, gnu::always_inline]] EntryId make_entry_id(const Key& key) const {
+    return get_entry_id(has_word_key ? detail::ObjectKey{.group = get_address().id_high} : make_key(key),
+                        get_key_word(key));
   }
 
   /// All tables of one type share a cache, so that a family of any size has one limit.
-  static EntryCache open_entry_cache(detail::ObjectAccess& access) {
+  [[gnu::always_inline]] static EntryCache open_entry_cache(detail::ObjectAccess& access) {
     constexpr std::uint64_t max_bytes = std::uint64_t{256} << 20U;
     constexpr std::uint64_t memory_divisor = 16;
     constexpr detail::ObjectAddress address{.id_high = 1,
                                             .id_low = detail::layout_id<Table<Key, Value>>.value >> 32U};
-    return EntryCache::template open_cache<Table<Key, Value>>(access, address, max_bytes, memory_divisor);
+    return EntryCache::template open_cache<Table<Key, Value>, detail::CacheLifetime::tables>(
+        access, address, max_bytes, memory_divisor);
   }
 
   /// Returns the result of `call`, which is an entry. Throws ObjectError.
   static detail::BytesView remember_entry(const detail::Call& call) {
     const detail::BytesView entry = detail::get_call_result(call);
     if (call.entry_cache.store != nullptr) {
-      EntryCache(call.entry_cache).insert_encoding(get_entry_id(call.key), entry);
+      EntryCache(call.entry_cache).insert_encoding(get_entry_id(call.key, call.key_word), entry);
     }
     return entry;
   }
@@ -133,27 +155,35 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
     }
   }
 
-  static Future<std::optional<Value>> start_find(detail::Caller caller, const detail::ObjectKey& key) {
-    return start_entry_call<std::optional<Value>>(
-        caller, key, detail::Opcode::read, {}, [](const detail::Call& call) {
-          return call.status == detail::CallStatus::not_found
-                     ? std::nullopt
-                     : std::optional<Value>(detail::decode<Value>(remember_entry(call)));
-        });
+  [[nodiscard, gnu::noinline]] std::optional<Value> find_uncached_entry(detail::Caller caller,
+                                                                        const Key& key) const {
+    if (detail::ObjectAccess* access = caller.get_task_access()) {
+      const detail::ObjectKey entry_key = make_key(key);
+      detail::Bytes entry;
+      const detail::PageLookup lookup =
+          access->find_paged_entry(entry_key, detail::get_type_id<Table<Key, Value>>(), entry);
+      if (lookup == detail::PageLookup::repeated) {
+        open_entry_cache(*access).insert_encoding(get_entry_id(entry_key, get_key_word(key)), entry);
+      }
+      if (lookup != detail::PageLookup::missing) {
+        return detail::decode<Value>(entry);
+      }
+    }
+    return find_async(caller, key).get_result();
   }
 
   /// Every operation of a task returns the entry if it exists, so a remembered one completes it. Set-up code
   /// remembers nothing, because it can destroy entries, and must repeat its steps exactly.
   template <typename Result>
-  static Future<Result> start_entry_call(detail::Caller caller, const detail::ObjectKey& key,
-                                         detail::Opcode opcode, detail::Bytes argument,
-                                         Result (*convert)(const detail::Call&)) {
+  Future<Result> start_entry_call(detail::Caller caller, const Key& key, detail::Opcode opcode,
+                                  detail::Bytes argument, Result (*convert)(const detail::Call&)) const {
     static_cast<void>(&detail::type_registration<Table<Key, Value>>);
-    detail::CallPointer call =
-        detail::make_call(key, detail::get_type_id<Table<Key, Value>>(), opcode, std::move(argument));
+    detail::CallPointer call = detail::make_call(make_key(key), detail::get_type_id<Table<Key, Value>>(),
+                                                 opcode, std::move(argument));
     if (detail::ObjectAccess* access = caller.get_task_access()) {
       const EntryCache cache = open_entry_cache(*access);
-      if (cache.find_encoding(get_entry_id(key),
+      call->key_word = get_key_word(key);
+      if (cache.find_encoding(get_entry_id(call->key, call->key_word),
                               [&](detail::BytesView entry) { return (call->result = entry).size(); })) {
         call->is_done.store(1, std::memory_order_relaxed);  // No other thread knows the call.
         return {*access, std::move(call), convert};

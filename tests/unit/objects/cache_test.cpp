@@ -5,7 +5,7 @@
 #include <thread>
 #include <unordered_set>
 
-#include "objects/sequential_access.hpp"
+#include "objects/rollback_access.hpp"
 #include "sequential_objects.hpp"
 
 namespace lifeline::detail {
@@ -102,6 +102,58 @@ TEST(NodeCaches, StoresShareTheAvailableMemory) {
   const auto make_number = +[](std::uint64_t key) { return key; };
   EXPECT_LT(count_kept_entries(task, 50'000, 1U << 30U, make_number), 200'000 / 16);
   EXPECT_LT(count_kept_entries(task, 50'000, 1U << 29U, make_number), 100'000 / 16);
+}
+
+TEST(MemoCache, SurvivesLeavesRollbacksAndRoundsThatDoNotUseIt) {
+  WorkerAccess access(std::make_shared<ObjectGateway>());
+  TaskContext task{&access};
+  const MemoCache<int, int> numbers("cache");
+  const MemoCache<std::string, std::string> texts("cache");
+  const Cache<int, int> cache("cache");
+  access.begin_phase({.execution_number = 1});
+  numbers.insert(task, 1, 2);
+  texts.insert(task, "key", "value");
+  EXPECT_EQ(cache.find(task, 1), std::nullopt);
+  for (std::uint64_t execution = 10; execution < 2000; execution += 10) {
+    access.begin_phase({.index = execution / 20, .execution_number = execution});
+    access.set_cache_epoch(execution);
+    EXPECT_TRUE(cache.update_min(task, 1, 0));
+    ASSERT_EQ(numbers.find(task, 1), 2);
+    ASSERT_EQ(texts.find(task, "key"), "value");
+  }
+}
+
+TEST(MemoCache, UnusedOnesYieldTheirMemoryToANewOne) {
+  WorkerAccess access(std::make_shared<ObjectGateway>(),
+                      std::make_shared<NodeCaches>([] { return 400'000; }));
+  TaskContext task{&access};
+  for (int round = 1; round < 100; ++round) {
+    access.begin_phase({.execution_number = static_cast<std::uint64_t>(2 * round)});
+    const MemoCache<int, int> cache(std::to_string(round));
+    for (int key = 0; key < 100; ++key) {
+      cache.insert(task, key, key);
+    }
+    EXPECT_GT(std::ranges::count_if(std::views::iota(0, 100),
+                                    [&](int key) { return cache.find(task, key) == key; }),
+              90);
+  }
+}
+
+/// So `check` reports a search that keeps "visited" in one.
+TEST(MemoCache, KeepsTheEntriesOfARolledBackExecutionOfCheck) {
+  RollbackAccess access(std::nullopt);
+  access.begin_phase({.index = 1});
+  TaskContext task{&access};
+  const MemoCache<int, int> memo("memo");
+  const Cache<int, int> cache("cache");
+  cache.insert(task, 0, 0);
+  for (int key = 1; key < 10; ++key) {
+    access.begin_speculation();
+    memo.insert(task, key, key);
+    access.roll_back(1);
+  }
+  EXPECT_EQ(memo.find(task, 1), 1);
+  EXPECT_EQ(cache.find(task, 0), 0);
 }
 
 /// Threads of two executions write the same keys. The words of a value must belong together, and to the

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <complex>
+#include <numeric>
 #include <thread>
 
 #include "lifeline/cache.hpp"
@@ -241,6 +242,20 @@ TEST_F(GlobalRefs, NumbersAreExactOrRefused) {
   total.add(task, 1);
   EXPECT_THAT([&] { end_round(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("2147483647 and 1 overflows")));
+}
+
+TEST_F(GlobalRefs, ConstantArraysOfAnySizeAreWholeAcrossChunks) {
+  constexpr std::size_t chunk_size = std::size_t{256} << 10U;
+  for (const std::size_t size : {0UL, 1UL, chunk_size - 4, chunk_size - 3, chunk_size - 2, 2 * chunk_size}) {
+    std::string text(size, 'a');
+    std::iota(text.begin(), text.end(), 'b');
+    EXPECT_TRUE(GlobalRef<Constant<std::string>>(set_up, text).get_value(task) == text) << size;
+    std::vector<std::array<std::uint32_t, 3>> triples;
+    for (std::uint32_t index = 0; index < size / 5; ++index) {
+      triples.push_back({index, ~index, index * index});
+    }
+    EXPECT_TRUE(GlobalRef<Constant<decltype(triples)>>(set_up, triples).get_value(task) == triples) << size;
+  }
 }
 
 TEST_F(GlobalRefs, ConstantMayExceedTheSizeOfAnObject) {
