@@ -197,6 +197,9 @@ void Coordinator::on_report(Report report) {
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);
   }
+  for (const NodeId node : report.awaited_nodes) {
+    eviction_policy_.record_awaited_node(node);
+  }
   if (report.undecided_epoch > context_.get_view().epoch) {
     needs_plan_ = has_undecided_value_ = true;
   }
@@ -362,10 +365,12 @@ void Coordinator::check_unavailable_shards() {
 void Coordinator::update_silent_nodes() {
   const bool has_recent_joiner =
       !requests_.joins.empty() || context_.get_view().last_node_id > requests_.last_established_id;
-  std::set<NodeId> silent_nodes =
-      has_recent_joiner ? eviction_policy_.find_silent_suspects() : std::set<NodeId>();
-  needs_plan_ |= requests_.silent_nodes != silent_nodes;
-  requests_.silent_nodes = std::move(silent_nodes);
+  const std::set<NodeId> suspects = eviction_policy_.find_silent_suspects();
+  const std::set<NodeId> silent_nodes = has_recent_joiner ? suspects : std::set<NodeId>();
+  std::set<NodeId> awaited_nodes = suspects;
+  std::erase_if(awaited_nodes, [this](NodeId id) { return !eviction_policy_.is_awaited(id); });
+  needs_plan_ |= std::exchange(requests_.silent_nodes, silent_nodes) != silent_nodes;
+  needs_plan_ |= std::exchange(requests_.awaited_nodes, awaited_nodes) != awaited_nodes;
 }
 
 bool Coordinator::is_leaving(const Member& member) const {

@@ -59,6 +59,12 @@ void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   }
 }
 
+void EvictionPolicy::record_awaited_node(NodeId node) {
+  detector_.watch_node(node);
+  suspicion_times_[node] = context_.get_time();
+  awaited_nodes_.insert(node);
+}
+
 bool EvictionPolicy::record_straggler(Straggler straggler) {
   const NodeId id = straggler.id;
   return stragglers_.emplace(id, std::move(straggler)).second;
@@ -320,6 +326,7 @@ void EvictionPolicy::remove_obsolete_entries() {
   std::erase_if(suspicion_times_, [&](const auto& entry) {
     return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
   });
+  std::erase_if(awaited_nodes_, [&](NodeId node) { return !suspicion_times_.contains(node); });
   std::erase_if(observer_times_, [&](const auto& entry) { return entry.second < oldest_time; });
   std::erase_if(relay_deadlines_, [&](const auto& entry) {
     return !suspicion_times_.contains(entry.first) && !observer_times_.contains(entry.first);

@@ -20,6 +20,10 @@ class EvictionPolicy {
 
   void record_suspicion(const Suspicion& suspicion);
 
+  /// Probes `node` like a suspect, long before its silence would make it one.
+  void record_awaited_node(NodeId node);
+  [[nodiscard]] bool is_awaited(NodeId node) const { return awaited_nodes_.contains(node); }
+
   /// Returns false if it was known.
   bool record_straggler(Straggler straggler);
 
@@ -76,6 +80,7 @@ class EvictionPolicy {
   SuspectProber prober_;
   std::map<NodeId, Time> suspicion_times_;  ///< When each suspect was last reported.
   std::map<NodeId, Time> observer_times_;   ///< When each observer last reported a suspicion.
+  std::set<NodeId> awaited_nodes_;          ///< A subset of the suspects.
   std::map<Link, Accusation> accusations_;
   std::map<Link, Time> suspected_link_times_;  ///< The lower id comes first.
   std::map<NodeId, Straggler> stragglers_;     ///< Those that are members.

@@ -171,6 +171,7 @@ struct Report {
   std::vector<NodeId> finishing_leaves;  ///< See ViewRequests.
   std::vector<Straggler> stragglers;
   std::vector<Suspicion> suspicions;
+  std::set<NodeId> awaited_nodes;  ///< Silent replicas for which the calls of tasks wait.
   std::vector<Promotion> promotions;
   std::vector<LoadedShard> loaded_shards;
   std::vector<SealedShard> sealed_shards;

@@ -77,6 +77,7 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.object_homes, report.object_homes);
   append_elements(batch_.sealed_shards, report.sealed_shards);
   append_elements(batch_.ready_shards, report.ready_shards);
+  batch_.awaited_nodes.merge(report.awaited_nodes);
   batch_.shard_usages.merge(report.shard_usages);
   for (const auto& [shard, term] : report.rollbacks) {
     batch_.rollbacks[shard] = std::max(batch_.rollbacks[shard], term);

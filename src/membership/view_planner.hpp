@@ -38,6 +38,8 @@ struct ViewRequests {
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.
   std::set<NodeId> silent_nodes;
+  /// Like `silent_nodes`, for the suspects for which the calls of tasks have waited.
+  std::set<NodeId> awaited_nodes;
   /// R149: the endpoints of broken links. Any of them may be evicted soon.
   std::set<NodeId> link_endpoints;
   std::set<SealedShard> sealed_shards;

@@ -70,6 +70,7 @@ class ObjectService final : private RequestSender {
   void begin_generation(std::uint64_t phase_index);
   void submit_call(CallPointer call);
   void poll_destructions(Report& report);
+  void report_awaited_nodes(Report& report);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
                    bool includes_table = true);
   [[nodiscard]] bool can_be_home(NodeId node) const;
@@ -92,6 +93,7 @@ class ObjectService final : private RequestSender {
   std::deque<CallPointer> calls_;          ///< Bounded by the workers' CallWindow.
   std::deque<ObjectReply> replies_;        ///< Bounded by the batches that the router has sent.
   std::vector<CallPointer> destructions_;  ///< Of tables. They wait for a view (R281).
+  std::set<NodeId> stalled_replicas_;      ///< Of the shards that have stalled in this poll.
   bool is_speculating_ = false;
   PollBudget call_budget_;
   PollBudget reply_budget_;

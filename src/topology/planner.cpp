@@ -31,7 +31,9 @@ bool has_majority_in_one_rack(const FailureDomains::Selection& voters) {
 /// R6: a promotion holds only for the configuration in which the primary requested it. R4: the lagging
 /// holders that it removes must be silent, and the replica set must not shrink below `replica_count`.
 void apply_promotions(View& next, const ViewRequests& requests, std::size_t replica_count) {
-  const auto is_silent = [&](NodeId id) { return requests.silent_nodes.contains(id); };
+  const auto is_silent = [&](NodeId id) {
+    return requests.silent_nodes.contains(id) || requests.awaited_nodes.contains(id);
+  };
   const auto count_remaining = [&](const std::vector<NodeId>& replicas) -> std::size_t {
     return std::ranges::count_if(replicas, [&](NodeId id) {
       return std::ranges::count(requests.evictions, id, &Eviction::node) == 0;

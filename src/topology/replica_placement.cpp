@@ -465,6 +465,24 @@ void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureD
   }
 }
 
+/// R282: whether `shard` replaces a silent replica for which tasks wait. A large one would take longer for
+/// its copy than for the eviction, and one with frozen holders commits nothing until those are replaced
+/// (R98).
+bool replaces_awaited_replicas(const ShardConfig& shard) {
+  constexpr std::uint64_t max_memory_bytes = std::uint64_t{32} << 20U;
+  return shard.kind == ShardKind::objects && shard.memory_bytes <= max_memory_bytes &&
+         shard.frozen_holders.empty();
+}
+
+/// R282: the silent primary becomes a backup, and stays one until a learner with the whole log replaces it.
+void demote_awaited_primary(ShardConfig& shard, const std::set<NodeId>& awaited_nodes) {
+  const auto primary =
+      std::ranges::find_if(shard.replicas, [&](NodeId id) { return !awaited_nodes.contains(id); });
+  if (primary != shard.replicas.end() && !shard.learners.empty()) {
+    std::rotate(shard.replicas.begin(), primary, primary + 1);
+  }
+}
+
 /// The notices of one reclaim span several views, and each has moved primaries to the members that remained.
 void spread_primaries(View& view) {
   const std::size_t max_count = (view.shards.size() + view.members.size() - 1) / view.members.size();
@@ -524,6 +542,8 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
     if (shard.kind == ShardKind::tasks && !silent_nodes.contains(shard.owner) &&
         !silent_nodes.contains(shard.get_primary())) {
       selector.replace_silent_members(shard, target, silent_nodes);
+    } else if (replaces_awaited_replicas(shard)) {
+      selector.replace_silent_members(shard, target, requests.awaited_nodes);
     }
   };
   for (std::size_t index = 0; index < view.shards.size(); ++index) {
@@ -545,6 +565,9 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       release_frozen_holders(shard, keeps_replicas);
       if (!keeps_replicas) {
         hand_over_shard(shard, target, domains, requests.retained_leavers);
+        if (replaces_awaited_replicas(shard)) {
+          demote_awaited_primary(shard, requests.awaited_nodes);
+        }
       }
     }
   }
