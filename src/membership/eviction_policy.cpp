@@ -165,6 +165,7 @@ void EvictionPolicy::on_probe_reply(NodeId observer, const ProbeReply& reply) {
                reply.request_time > accusation.last_confirmation_time &&
                prober_.find_answer_time(suspect) > accusation.last_confirmation_time) {
       accusation.last_confirmation_time = now;
+      accusation.round_trip = std::max(prober_.get_round_trip(observer), prober_.get_round_trip(suspect));
       if (accusation.confirmation_count++ == 0) {
         accusation.first_confirmation_time = now;
       }
@@ -344,10 +345,8 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
   const Time now = context_.get_time();
   std::vector<Eviction> candidates;
   for (const auto& [link, accusation] : accusations_) {
-    const Duration round_trip =
-        std::max(detector_.get_round_trip(link.first), detector_.get_round_trip(link.second));
     const Duration confirmation_duration = std::max(context_.get_detection_settings().get_probe_duration(),
-                                                    confirmation_round_trip_count * round_trip);
+                                                    confirmation_round_trip_count * accusation.round_trip);
     if (accusation.confirmation_count >= required_confirmation_count &&
         now - accusation.first_confirmation_time >= confirmation_duration) {
       candidates.push_back({.node = link.first, .broken_link_peer = link.second});

@@ -52,6 +52,9 @@ class EvictionPolicy {
     Time last_report_time{};
     Time first_confirmation_time{};
     Time last_confirmation_time{};
+    /// At the latest confirmation, for which both endpoints have answered. In between, the samples of an
+    /// endpoint that loses packets can expire.
+    Duration round_trip{};
     std::uint32_t confirmation_count = 0;
     bool has_exited = false;
   };

@@ -200,6 +200,7 @@ struct ProbeRequest {
 struct SuspectStatus {
   Duration silence{};
   std::optional<Duration> answer_age;  ///< Present if the suspect is responsive.
+  Duration round_trip{};               ///< See FailureDetector::get_round_trip().
 };
 
 struct ProbeReply {

@@ -29,7 +29,8 @@ void SuspectProber::on_probe_request(const Sender& sender, const ProbeRequest& r
   for (const NodeId suspect : request.suspects) {
     detector_.watch_node(suspect);
     reply.statuses[suspect] = {.silence = detector_.get_silence(suspect),
-                               .answer_age = detector_.find_answer_age(suspect)};
+                               .answer_age = detector_.find_answer_age(suspect),
+                               .round_trip = detector_.get_round_trip(suspect)};
   }
   messenger_.send(sender.id, reply);
 }
@@ -93,6 +94,17 @@ std::optional<Time> SuspectProber::find_answer_time(NodeId suspect) const {
     }
   }
   return answer_time;
+}
+
+Duration SuspectProber::get_round_trip(NodeId suspect) const {
+  Duration round_trip = detector_.get_round_trip(suspect);
+  for (const auto& [node, witness] : witnesses_) {
+    if (const auto status = witness.reply.statuses.find(suspect);
+        status != witness.reply.statuses.end() && is_replying(node)) {
+      round_trip = std::max(round_trip, status->second.round_trip);
+    }
+  }
+  return round_trip;
 }
 
 }  // namespace lifeline::detail

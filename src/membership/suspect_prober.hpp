@@ -29,6 +29,9 @@ class SuspectProber {
   /// When `suspect` last answered this node or a witness; nothing if it is responsive to none of them.
   [[nodiscard]] std::optional<Time> find_answer_time(NodeId suspect) const;
 
+  /// The longest round trip to `suspect` that this node or a witness knows.
+  [[nodiscard]] Duration get_round_trip(NodeId suspect) const;
+
   /// Whether a witness that is still replying has reported on `suspect`.
   [[nodiscard]] bool has_report(NodeId suspect) const;
 

@@ -175,9 +175,12 @@ SendState get_send_state(Socket& socket) {
   }
   const auto info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
   // A receiver that is out of buffer space drops segments but answers each retransmission. Linux rate-limits
-  // its answers to window probes, so a single unanswered probe means nothing.
-  const bool is_retransmission_answered =
-      info.tcpi_backoff > 0 && info.tcpi_last_ack_recv <= info.tcpi_last_data_sent;
+  // its answers to window probes, so a single unanswered probe means nothing. An acknowledgement that came
+  // with data is no such answer: a full queue can pass all small packets, and drop each retransmission of a
+  // large one.
+  const bool is_retransmission_answered = info.tcpi_backoff > 0 &&
+                                          info.tcpi_last_ack_recv <= info.tcpi_last_data_sent &&
+                                          info.tcpi_last_ack_recv < info.tcpi_last_data_recv;
   return {.unacknowledged_size = static_cast<std::uint64_t>(unacknowledged_size),
           .is_awaiting_acknowledgement =
               (info.tcpi_unacked > 0 && !is_retransmission_answered) || info.tcpi_probes > 1,
