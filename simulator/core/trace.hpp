@@ -9,7 +9,6 @@
 
 namespace lifeline::detail::simulator {
 
-std::string get_name(MessageType type);
 std::string get_name(RunState state);
 std::string get_name(ExitReason reason);
 

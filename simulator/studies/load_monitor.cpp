@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "core/trace.hpp"
+#include "wire/message_names.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -100,7 +100,7 @@ std::string LoadMonitor::describe_traffic() const {
   std::string text = fmt::format("{} in all", total);
   for (std::size_t type = 0; type < message_counts_.size(); ++type) {
     if (const std::uint64_t count = message_counts_.at(type); count > total / 200) {
-      text += fmt::format(", {} {:.1f}%", get_name(static_cast<MessageType>(type)),
+      text += fmt::format(", {} {:.1f}%", get_message_name(static_cast<MessageType>(type)),
                           100 * static_cast<double>(count) / static_cast<double>(total));
     }
   }

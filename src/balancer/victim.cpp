@@ -83,6 +83,12 @@ std::optional<std::uint8_t> Victim::find_unserved_hop_count() {
   return hop_count;
 }
 
+void Victim::serve_thieves_from(const std::function<bool(ShardId)>& send_tasks) {
+  const auto first_unserved = std::ranges::find_if_not(thieves_, send_tasks, &WaitingThief::shard);
+  transfer_count_ += static_cast<std::uint64_t>(first_unserved - thieves_.begin());
+  thieves_.erase(thieves_.begin(), first_unserved);
+}
+
 void Victim::poll() {
   if (!thieves_.empty()) {
     const std::uint64_t pending_size = workers_.get_pending_size();

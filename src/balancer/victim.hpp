@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,9 @@ class Victim {
   Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers, Thief& thief);
 
   void on_view();
+
+  /// Precedes poll(). Calls `send_tasks` with the task shard of each thief, until that has no tasks to send.
+  void serve_thieves_from(const std::function<bool(ShardId)>& send_tasks);
 
   void poll();
 

@@ -1,7 +1,6 @@
 #include "keys/key_sender.hpp"
 
 #include "keys/record_queue.hpp"
-#include "topology/copy_order.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -35,7 +34,6 @@ void KeySender::on_view() {
   const View& view = context_.get_view();
   const Member& self = *view.find_member(context_.get_self());
   pool_requester_.on_view();
-  is_paused_ = !find_rescue_nodes(view).empty();
   full_flight_bytes_ =
       std::clamp(view.members.size() * record_block_size, min_full_flight_bytes, max_full_flight_bytes);
   window_bytes_ =
@@ -123,7 +121,7 @@ std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after,
   return blocks;
 }
 
-void KeySender::poll(Report& report) {
+void KeySender::poll(Report& report, bool is_paused) {
   collect_records();
   if (is_empty()) {
     return;
@@ -132,8 +130,7 @@ void KeySender::poll(Report& report) {
     report.needs_key_pool = pool_requester_.is_request_due();
     return;
   }
-  // R53: every flight crosses the links of the rescue copies.
-  if (is_paused_) {
+  if (is_paused) {
     context_.trace_branch("key_flights_paused");
     return;
   }

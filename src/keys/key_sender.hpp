@@ -24,7 +24,9 @@ class KeySender {
             KeyStreams::LocalHandler deliver_locally);
 
   void on_view();
-  void poll(Report& report);
+
+  /// With `is_paused`, it only collects records.
+  void poll(Report& report, bool is_paused);
 
   // SpawnTracker describes these.
   Ticket collect_records();
@@ -83,7 +85,6 @@ class KeySender {
   std::size_t window_bytes_ = 1;
   Time last_flight_time_{};
   Time partial_flight_time_{};  ///< The earliest start of a flight that is not full.
-  bool is_paused_ = false;
 };
 
 }  // namespace lifeline::detail

@@ -1,5 +1,6 @@
 #include "keys/key_service.hpp"
 
+#include "topology/copy_order.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -15,6 +16,21 @@ constexpr std::size_t base_chunk_count = 64;
 constexpr std::size_t min_missing_chunk_count = 8;
 constexpr std::size_t chunks_per_worker = 4;
 constexpr std::size_t max_local_outbox_size = 48;
+
+constexpr Duration saturated_delivery_time = std::chrono::milliseconds(125);
+
+/// Visits each server once, beginning after `last_active`, which becomes the last one for which `visit`
+/// returns true.
+template <typename Visitor>
+void visit_in_turn(std::map<ShardId, PartitionServer>& servers, ShardId& last_active, Visitor visit) {
+  auto entry = servers.upper_bound(last_active);
+  for (std::size_t turn = 0; turn < servers.size(); ++turn, ++entry) {
+    entry = entry == servers.end() ? servers.begin() : entry;
+    if (visit(entry->second)) {
+      last_active = entry->first;
+    }
+  }
+}
 
 }  // namespace
 
@@ -32,6 +48,9 @@ KeyService::KeyService(MemberContext& context, Messenger& messenger, Replication
 void KeyService::on_view() {
   const View& view = context_.get_view();
   sender_.on_view();
+  has_rescue_copy_ = !find_rescue_nodes(view).empty();
+  has_urgent_handover_ = has_urgent_handover(view);
+  yields_to_handover_ &= has_urgent_handover_;
   has_unavailable_partition_ = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
     return shard.kind == ShardKind::keys && shard.replicas.empty();
   });
@@ -80,15 +99,45 @@ void KeyService::receive_batches(NodeId sender, KeyData data) {
 }
 
 void KeyService::poll(Report& report) {
-  sender_.poll(report);
+  // R53: keys cross every link, and each causes log entries, so they would take most of the capacity that the
+  // leavers' copies need within the notice.
+  yields_to_handover_ |= has_urgent_handover_ && are_links_saturated();
+  sender_.poll(report, has_rescue_copy_ || yields_to_handover_);
   if (servers_.empty()) {
     return;
   }
-  for (auto& [id, server] : servers_) {
-    server.poll();
+  if (yields_to_handover_) {
+    context_.trace_branch("keys_yield_to_handover");
+    return;
   }
+  poll_servers();
   send_receipts();
   release_tasks();
+}
+
+bool KeyService::are_links_saturated() const {
+  return messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
+}
+
+/// Limits the insertions, and the releases. Their log entries cannot yield to a copy once they are appended,
+/// and every commit of their shard waits behind them.
+std::ptrdiff_t KeyService::get_max_uncommitted_bytes() const {
+  return are_links_saturated()
+             ? static_cast<std::ptrdiff_t>(4 * messenger_.get_flow_control().get_window_size())
+             : PTRDIFF_MAX;
+}
+
+void KeyService::poll_servers() {
+  std::ptrdiff_t available_bytes = get_max_uncommitted_bytes();
+  for (auto& [id, server] : servers_) {
+    server.process_commits();
+    available_bytes -= static_cast<std::ptrdiff_t>(server.get_inserted_bytes());
+  }
+  visit_in_turn(servers_, last_inserting_partition_, [&](PartitionServer& server) {
+    const std::ptrdiff_t previous_bytes = available_bytes;
+    server.poll(available_bytes);
+    return available_bytes < previous_bytes;
+  });
 }
 
 void KeyService::send_receipts() {
@@ -100,7 +149,7 @@ void KeyService::send_receipts() {
       }
     }
     if (!message.receipts.empty()) {
-      messenger_.send(sender, message);
+      messenger_.send_indirectly(sender, message);
     }
   }
 }
@@ -118,21 +167,49 @@ void KeyService::release_tasks() {
     }
     return;
   }
-  const std::size_t target_count = base_chunk_count + (chunks_per_worker * self.process.worker_count);
+  const std::size_t target_count = count_target_chunks(self);
   std::size_t chunk_count = workers_.get_load().available_chunk_count;
   for (const auto& [id, server] : servers_) {
     chunk_count += server.get_uncommitted_chunk_count();
   }
   // The partitions take turns, which keeps the order close to breadth-first.
-  auto entry = servers_.upper_bound(last_released_partition_);
-  for (std::size_t turn = 0; turn < servers_.size() && chunk_count + min_missing_chunk_count <= target_count;
-       ++turn, ++entry) {
-    entry = entry == servers_.end() ? servers_.begin() : entry;
-    if (entry->second.can_release(max_local_outbox_size)) {
-      chunk_count += entry->second.release_tasks(self.task_shard, target_count - chunk_count);
-      last_released_partition_ = entry->first;
-    }
+  visit_in_turn(servers_, last_released_partition_, [&](PartitionServer& server) {
+    const bool is_due =
+        chunk_count + min_missing_chunk_count <= target_count && server.can_release(max_local_outbox_size);
+    chunk_count += is_due ? server.release_tasks(self.task_shard, target_count - chunk_count) : 0;
+    return is_due;
+  });
+  is_supplied_ = chunk_count + min_missing_chunk_count > target_count;
+}
+
+bool KeyService::release_surplus(ShardId thief) {
+  bool is_released = false;
+  if (!is_supplied_ || yields_to_handover_) {
+    return false;
   }
+  visit_in_turn(servers_, last_released_partition_, [&](PartitionServer& server) {
+    if (is_released || !server.can_release(max_local_outbox_size)) {
+      return false;
+    }
+    context_.trace_branch("keyed_tasks_sent_to_thief");
+    server.release_tasks(thief, SIZE_MAX);
+    return is_released = true;
+  });
+  return is_released;
+}
+
+std::size_t KeyService::count_target_chunks(const Member& self) const {
+  const std::size_t target_count = base_chunk_count + (chunks_per_worker * self.process.worker_count);
+  const Primary* own_shard = replication_.find_serving_primary(self.task_shard);
+  if (own_shard == nullptr) {
+    return target_count;
+  }
+  const Replica& replica = own_shard->get_replica();
+  const std::ptrdiff_t available_bytes =
+      get_max_uncommitted_bytes() - static_cast<std::ptrdiff_t>(replica.count_bytes_between(
+                                        replica.get_commit_index(), replica.get_last_index()));
+  return std::min(target_count,
+                  static_cast<std::size_t>(std::max<std::ptrdiff_t>(available_bytes, 0)) / record_block_size);
 }
 
 bool KeyService::is_idle() const {

@@ -28,13 +28,21 @@ class KeyService final : public SpawnTracker {
   [[nodiscard]] bool is_idle() const override;
   [[nodiscard]] TransferCounters sum_counters() const override;
 
+  /// Sends pending tasks that this node's workers do not need yet to the task shard `thief`. Unlike a steal,
+  /// that waits for no checkpoint. Returns whether there were any.
+  bool release_surplus(ShardId thief);
+
   [[nodiscard]] bool is_backlogged() const { return sender_.is_backlogged(); }
 
  private:
   void on_key_data(const Sender& sender, KeyData data);
   void receive_batches(NodeId sender, KeyData data);
+  [[nodiscard]] bool are_links_saturated() const;
+  [[nodiscard]] std::ptrdiff_t get_max_uncommitted_bytes() const;
+  void poll_servers();
   void send_receipts();
   void release_tasks();
+  [[nodiscard]] std::size_t count_target_chunks(const Member& self) const;
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -46,6 +54,11 @@ class KeyService final : public SpawnTracker {
   /// others.
   std::set<NodeId> senders_due_receipts_;
   bool has_unavailable_partition_ = false;
+  bool is_supplied_ = false;  ///< Whether the workers needed no further release in the latest poll.
+  bool has_rescue_copy_ = false;
+  bool has_urgent_handover_ = false;
+  bool yields_to_handover_ = false;  ///< From the first sign of saturated links until those copies end.
+  ShardId last_inserting_partition_ = ShardId::none;
   ShardId last_released_partition_ = ShardId::none;
 };
 

@@ -1,6 +1,5 @@
 #include "keys/key_streams.hpp"
 
-#include "topology/copy_order.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -8,7 +7,8 @@ namespace {
 
 /// A message ends with the block that reaches this size.
 constexpr std::size_t message_bytes = std::size_t{64} << 10U;
-constexpr Duration saturated_delivery_time = std::chrono::milliseconds(125);
+/// For each of the about four partitions of a primary.
+constexpr std::size_t min_pipelined_bytes = std::size_t{4} << 10U;
 
 }  // namespace
 
@@ -22,8 +22,6 @@ KeyStreams::KeyStreams(MemberContext& context, Messenger& messenger, LocalHandle
 }
 
 std::vector<FlightBlock> KeyStreams::on_view() {
-  handover_senders_ = find_handover_senders(context_.get_view());
-  yields_to_handover_ &= !handover_senders_.empty();
   std::vector<Stream> outdated_streams;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     if (entry->second.id == get_key_stream_id(context_.get_view(), entry->first)) {
@@ -63,8 +61,25 @@ void KeyStreams::add_block(ShardId partition, FlightBlock block) {
   schedule_stream(stream);
 }
 
+/// Nagle's algorithm. The small flights of all members together would fill the link of a slow primary with
+/// packets, which makes it slower still.
+bool KeyStreams::awaits_receipt(const Stream& stream) const {
+  if (!context_.uses_group_commit() || stream.count_sent_blocks() == 0) {
+    return false;
+  }
+  std::size_t unsent_bytes = 0;
+  for (const FlightBlock& block : stream.blocks | std::views::drop(stream.count_sent_blocks())) {
+    unsent_bytes += block.records.bytes.size();
+    if (unsent_bytes >= min_pipelined_bytes) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void KeyStreams::schedule_stream(const Stream& stream) {
-  if (stream.primary != NodeId::none && stream.count_sent_blocks() < stream.blocks.size()) {
+  if (stream.primary != NodeId::none && stream.count_sent_blocks() < stream.blocks.size() &&
+      !awaits_receipt(stream)) {
     unsent_partitions_[stream.primary].insert(stream.id.partition);
   }
 }
@@ -82,22 +97,10 @@ void KeyStreams::clear() {
   unsent_partitions_.clear();
 }
 
-// R53: on saturated links, keys would take the capacity that a leaver's copies need within its notice.
-bool KeyStreams::may_send(NodeId primary) const {
-  if (yields_to_handover_ &&
-      (handover_senders_.contains(primary) || handover_senders_.contains(context_.get_self()))) {
-    context_.trace_branch("keys_yield_to_handover");
-    return false;
-  }
-  return messenger_.get_flow_control().has_capacity(primary);
-}
-
 void KeyStreams::poll() {
-  yields_to_handover_ |= !handover_senders_.empty() &&
-                         messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
   for (auto entry = unsent_partitions_.begin();
        entry != unsent_partitions_.end() && !budget_.is_exhausted(context_);) {
-    if (!may_send(entry->first)) {
+    if (!messenger_.has_indirect_capacity(entry->first)) {
       ++entry;
       continue;
     }
@@ -136,7 +139,8 @@ void KeyStreams::send_blocks(NodeId primary) {
 void KeyStreams::send_probes() {
   std::map<NodeId, KeyData> probes;
   for (auto& [partition, stream] : streams_) {
-    if (stream.window.is_commit_probe_due(context_, messenger_.get_flow_control(), stream.primary)) {
+    if (stream.window.is_commit_probe_due(context_, messenger_.get_flow_control(),
+                                          messenger_.choose_first_hop(stream.primary))) {
       probes[stream.primary].batches.push_back(
           {.stream = stream.id, .position = stream.window.record_send(context_, 0)});
     }
@@ -150,7 +154,7 @@ void KeyStreams::send_data(NodeId primary, KeyData data) {
   if (primary == context_.get_self()) {
     deliver_locally_(std::move(data));
   } else {
-    messenger_.send(primary, data);
+    messenger_.send_indirectly(primary, data);
   }
 }
 

@@ -59,7 +59,7 @@ class KeyStreams {
 
   void on_key_receipt(const Sender& sender, const KeyReceipt& message);
   void record_receipt(Stream& stream, const StreamReceipt& receipt);
-  [[nodiscard]] bool may_send(NodeId primary) const;
+  [[nodiscard]] bool awaits_receipt(const Stream& stream) const;
   void schedule_stream(const Stream& stream);
   void send_blocks(NodeId primary);
   void send_probes();
@@ -71,8 +71,6 @@ class KeyStreams {
   AcknowledgementHandler on_acknowledgement_;
   std::map<ShardId, Stream> streams_;
   std::map<NodeId, std::set<ShardId>> unsent_partitions_;  ///< By primary.
-  std::set<NodeId> handover_senders_;
-  bool yields_to_handover_ = false;  ///< From the first sign of saturated links until the handovers end.
   PollBudget budget_;
   Time probe_check_time_{};
 };

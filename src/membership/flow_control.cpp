@@ -1,6 +1,9 @@
 #include "membership/flow_control.hpp"
 
+#include <fmt/format.h>
+
 #include "wire/invariant.hpp"
+#include "wire/message_names.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -10,14 +13,21 @@ constexpr std::size_t packet_cost = 8 << 10U;
 constexpr std::size_t burst_bytes = 128 << 10U;
 constexpr std::size_t max_late_link_cost = std::size_t{256} << 10U;
 
-/// An acknowledgement waits this long for a message that can carry it.
-const Duration acknowledgement_delay = std::chrono::milliseconds(2);
+/// An acknowledgement waits this long for a message that can carry it. A large job has so many packets that
+/// it also waits for a receipt, which follows a commit.
+Duration get_acknowledgement_delay(const MemberContext& context) {
+  return std::chrono::milliseconds(context.uses_group_commit() ? 10 : 2);
+}
 
-/// Whether messages of `type` wait for the window.
-bool is_bulk(MessageType type) {
+bool is_object_message(MessageType type) {
+  return type == MessageType::object_request || type == MessageType::object_reply;
+}
+
+bool is_always_bulk(MessageType type) {
   return type == MessageType::append || type == MessageType::copy_piece ||
          type == MessageType::channel_data || type == MessageType::speculative_transfer ||
-         type == MessageType::key_data || type == MessageType::value_pieces;
+         type == MessageType::key_data || type == MessageType::value_pieces ||
+         type == MessageType::relay_bundle;
 }
 
 /// Whether messages of `type` join a burst that is already waiting, instead of taking a packet of their own.
@@ -26,7 +36,8 @@ bool is_deferrable(MessageType type) {
 }
 
 bool is_key_message(MessageType type) {
-  return type == MessageType::key_data || type == MessageType::key_receipt;
+  return type == MessageType::key_data || type == MessageType::key_receipt ||
+         type == MessageType::relay_bundle;
 }
 
 std::pair<NodeId, Address> make_link_id(NodeId node, const Address& address) {
@@ -104,20 +115,39 @@ bool FlowControl::is_in_transit(Time time, NodeId node, const Address& address) 
          (!link->queue.empty() && link->queue.front().queue_time <= time);
 }
 
+bool FlowControl::is_silent(NodeId node) const {
+  const Link* link = find_link(node, {});
+  return link != nullptr && !link->bursts.empty() &&
+         context_.get_time() - link->bursts.front().send_time >= context_.get_settings().lease / 4;
+}
+
+/// Whether `message` waits for the window. A small request or reply of objects blocks a task, so it waits
+/// only to keep their order. Clients send no acknowledgements.
+bool FlowControl::is_bulk(const Address& address, const OutgoingMessage& message) const {
+  const MessageHeader& header = message.header;
+  if (!is_object_message(header.type) || header.recipient == NodeId::none) {
+    return is_always_bulk(header.type);
+  }
+  const Link* link = find_link(header.recipient, address);
+  return message.get_size() >= packet_cost || (link != nullptr && link->object_message_count > 0);
+}
+
 std::uint64_t FlowControl::send_message(const Address& address, OutgoingMessage message) {
   MessageHeader& header = message.header;
-  if (!is_bulk(header.type) && find_link(header.recipient, address) == nullptr) {
-    transmit_message(context_.get_environment(), address, std::move(message));
+  const bool needs_window = is_bulk(address, message);
+  if (!needs_window && find_link(header.recipient, address) == nullptr) {
+    count_and_transmit(address, std::move(message));
     return 0;
   }
   Link& link = get_link(header.recipient, address);
-  if (!is_bulk(header.type) && (link.ready_list == nullptr || !is_deferrable(header.type))) {
+  if (!needs_window && (link.ready_list == nullptr || !is_deferrable(header.type))) {
     send_with_acknowledgement(link, address, std::move(message));
     return 0;
   }
-  const std::uint64_t sequence = header.flow_sequence = is_bulk(header.type) ? ++link.last_sequence : 0;
+  const std::uint64_t sequence = header.flow_sequence = needs_window ? ++link.last_sequence : 0;
   link.address = address;
   link.replication_count += is_key_message(header.type) ? 0 : 1;
+  link.object_message_count += is_object_message(header.type) ? 1 : 0;
   link.queued_bytes += message.get_size();
   queued_bytes_ += message.get_size();
   link.queue.push_back({.message = std::move(message), .queue_time = context_.get_time()});
@@ -129,6 +159,22 @@ std::uint64_t FlowControl::send_message(const Address& address, OutgoingMessage 
   check_time_ = std::min(check_time_, context_.get_time() + get_check_interval());
   context_.wake_at(check_time_);
   return sequence;
+}
+
+void FlowControl::count_and_transmit(const Address& address, OutgoingMessage message) {
+  Traffic& traffic = traffic_[message.header.type];
+  ++traffic.message_count;
+  traffic.byte_count += message.get_size();
+  transmit_message(context_.get_environment(), address, std::move(message));
+}
+
+std::string FlowControl::describe_traffic() const {
+  std::string text;
+  for (const auto& [type, traffic] : traffic_) {
+    text += fmt::format("{}{} {} {}", text.empty() ? "" : "; ", get_message_name(type), traffic.message_count,
+                        traffic.byte_count);
+  }
+  return text;
 }
 
 bool FlowControl::may_send(const Link& link) const {
@@ -179,11 +225,15 @@ void FlowControl::send_bursts() {
 
 void FlowControl::send_burst(Link& link) {
   std::size_t byte_count = 0;
-  for (; !link.queue.empty() && byte_count < burst_bytes; link.queue.pop_front()) {
+  // The queue of a hot spot holds few whole bursts.
+  const bool is_paced = link.pacing_interval > Duration{} && link.replication_count == 0;
+  const std::size_t max_byte_count = is_paced ? burst_bytes / 4 : burst_bytes;
+  for (; !link.queue.empty() && byte_count < max_byte_count; link.queue.pop_front()) {
     QueuedMessage& queued = link.queue.front();
     byte_count += queued.message.get_size();
     link.replication_count -= is_key_message(queued.message.header.type) ? 0 : 1;
-    if (is_bulk(queued.message.header.type)) {
+    link.object_message_count -= is_object_message(queued.message.header.type) ? 1 : 0;
+    if (queued.message.header.flow_sequence != 0) {
       send_bulk_message(link, std::move(queued));
     } else {
       send_with_acknowledgement(link, link.address, std::move(queued.message));
@@ -216,7 +266,7 @@ void FlowControl::send_with_acknowledgement(Link& link, const Address& address, 
     link.acknowledgement_time = never;
   }
   std::ranges::copy(encode(message.header), message.bytes.begin());
-  transmit_message(context_.get_environment(), address, std::move(message));
+  count_and_transmit(address, std::move(message));
 }
 
 bool FlowControl::on_header(const Address& source, const MessageHeader& header) {
@@ -227,7 +277,7 @@ bool FlowControl::on_header(const Address& source, const MessageHeader& header) 
   if (header.flow_sequence > 0) {
     link.received_sequence = std::max(link.received_sequence, header.flow_sequence);
     if (link.acknowledgement_time == never) {
-      link.acknowledgement_time = context_.get_time() + acknowledgement_delay;
+      link.acknowledgement_time = context_.get_time() + get_acknowledgement_delay(context_);
       acknowledgements_.emplace_back(link.acknowledgement_time, &link);
     }
   }
@@ -275,7 +325,9 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost) {
       std::min(now - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
   link.pacing_interval =
       window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
-  link.pacing_end_time = now + link.pacing_interval;
+  link.pacing_end_time =
+      now + (link.pacing_interval * static_cast<Duration::rep>(std::min(cost, burst_bytes)) /
+             static_cast<Duration::rep>(burst_bytes));
   link.min_round_trip = std::min(link.min_round_trip, sample.round_trip);
   window_.add_sample(sample);
 }
@@ -344,7 +396,7 @@ void FlowControl::probe_link(Link& link) {
   const Duration max_interval = settings.get_retry_interval() *
                                 std::clamp<Duration::rep>(std::ssize(context_.get_view().members) / 8, 1, 8);
   if (now - previous_time >=
-      (2 * link.pacing_interval) +
+      std::min(2 * link.pacing_interval, max_interval) +
           std::clamp(previous_time - start_time, settings.get_retry_interval(), max_interval)) {
     context_.trace_branch("link_probed");
     link.probe_time = now;

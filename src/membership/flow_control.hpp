@@ -47,9 +47,10 @@ struct FlowProbe {
   static constexpr Lane lane = Lane::data;
 };
 
-/// All messages of a member pass through it. *Bulk* messages (log entries, copies, channel payloads, keys and
-/// values) share one CongestionWindow. While that is full they wait in one queue for each peer. The queues
-/// are served round-robin, each with a whole *burst*, so messages share packets more as the load rises.
+/// All messages of a member pass through it. *Bulk* messages (log entries, copies, channel payloads, keys,
+/// values, and large requests and replies of objects) share one CongestionWindow. While that is full they
+/// wait in one queue for each peer. The queues are served round-robin, each with a whole *burst*, so messages
+/// share packets more as the load rises.
 ///
 /// An acknowledgement only says that a message has left the network. Nothing is sent again at this level.
 class FlowControl {
@@ -80,6 +81,11 @@ class FlowControl {
   /// Whether a bulk message that send_message() got for this peer up to `time` is unacknowledged.
   [[nodiscard]] bool is_in_transit(Time time, NodeId node, const Address& address = {}) const;
 
+  /// Whether a burst for `node` has been unacknowledged for a quarter of a lease.
+  [[nodiscard]] bool is_silent(NodeId node) const;
+
+  [[nodiscard]] std::size_t get_window_size() const { return window_.get_size(); }
+
   /// Whether some message waits for the window.
   [[nodiscard]] bool is_congested() const { return !key_links_.empty() || !replication_links_.empty(); }
 
@@ -89,7 +95,15 @@ class FlowControl {
   /// The members that have not acknowledged a probe. Valid until the next poll.
   [[nodiscard]] const std::vector<NodeId>& get_probed_nodes() const { return probed_nodes_; }
 
+  /// Lists the number and the bytes of the messages that this member has sent, by type.
+  [[nodiscard]] std::string describe_traffic() const;
+
  private:
+  struct Traffic {
+    std::uint64_t message_count = 0;
+    std::uint64_t byte_count = 0;
+  };
+
   /// The address is empty for a member.
   using LinkId = std::pair<NodeId, Address>;
 
@@ -112,6 +126,7 @@ class FlowControl {
     std::deque<QueuedMessage> queue;
     std::size_t queued_bytes = 0;
     std::size_t replication_count = 0;        ///< The messages in `queue` that do not carry keys.
+    std::size_t object_message_count = 0;     ///< In `queue`.
     std::deque<Link*>* ready_list = nullptr;  ///< The one that contains it.
 
     std::uint64_t last_sequence = 0;  ///< Of the queued and the sent messages.
@@ -139,6 +154,8 @@ class FlowControl {
   template <typename Message>
   [[nodiscard]] OutgoingMessage make_message(const Link& link) const;
 
+  [[nodiscard]] bool is_bulk(const Address& address, const OutgoingMessage& message) const;
+  void count_and_transmit(const Address& address, OutgoingMessage message);
   void schedule_link(Link& link);
   [[nodiscard]] bool may_send(const Link& link) const;
   Link& take_next_link();
@@ -170,6 +187,7 @@ class FlowControl {
   std::size_t late_cost_ = 0;   ///< Of the late ones.
   Duration delivery_time_{};
   Time check_time_ = never;
+  std::map<MessageType, Traffic> traffic_;
 };
 
 }  // namespace lifeline::detail

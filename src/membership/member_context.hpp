@@ -38,6 +38,15 @@ class MemberContext {
   [[nodiscard]] const ViewPointer& get_view_pointer() const { return view_; }
   void set_view(ViewPointer view) { view_ = std::move(view); }
 
+  /// Whether the job is so large that reads and deliveries to an object shard share its commits.
+  [[nodiscard]] bool uses_group_commit() const {
+    return view_->members.size() > std::size_t{2} * job_.settings.max_direct_reporter_count;
+  }
+  /// Whether the job is so large that keys and deferred updates take two hops.
+  [[nodiscard]] bool uses_relays() const {
+    return view_->members.size() > std::size_t{8} * job_.settings.max_direct_reporter_count;
+  }
+
   [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const {
     return {.type = type,
             .run_id = view_->run_id,

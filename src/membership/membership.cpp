@@ -128,10 +128,9 @@ void Membership::deliver_queued_messages() {
 }
 
 void Membership::poll(Report report) {
-  FlowControl& flow_control = messenger_.get_flow_control();
-  flow_control.poll();
+  messenger_.poll();
   // R4: a link with pending traffic is watched, so that it is reported if it stays broken.
-  for (const NodeId node : flow_control.get_probed_nodes()) {
+  for (const NodeId node : messenger_.get_flow_control().get_probed_nodes()) {
     detector_.watch_link(node);
   }
   detector_.poll();
@@ -233,7 +232,7 @@ void Membership::on_install(const View& previous, NodeId source) {
 }
 
 Neighborhood Membership::update_layers() {
-  messenger_.get_flow_control().on_view();
+  messenger_.on_view();
   consensus_.on_view();
   coordinator_.on_view();
   Neighborhood neighborhood = on_view_();

@@ -63,6 +63,10 @@ class Membership {
   [[nodiscard]] Coordinator& get_coordinator() { return coordinator_; }
   [[nodiscard]] const Coordinator& get_coordinator() const { return coordinator_; }
 
+  [[nodiscard]] std::string describe_traffic() const {
+    return messenger_.get_flow_control().describe_traffic();
+  }
+
  private:
   struct RemovedLeaver {
     NodeId id = NodeId::none;

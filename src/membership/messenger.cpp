@@ -1,5 +1,6 @@
 #include "membership/messenger.hpp"
 
+#include "membership/message_relay.hpp"
 #include "membership/messages.hpp"
 
 namespace lifeline::detail {
@@ -14,9 +15,45 @@ std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView messa
   }
 }
 
-Messenger::Messenger(MemberContext& context) : context_(context) {
+Messenger::Messenger(MemberContext& context)
+    : context_(context), relay_(std::make_unique<MessageRelay>(context, *this)) {
   register_handler(this, &Messenger::on_echo_request);
   register_handler(this, &Messenger::on_echo_reply);
+  for (const MessageType type : {FlowAcknowledgement::type, FlowProbe::type}) {
+    handlers_[type] = [](const Sender& /*sender*/, const Decoder& /*body*/) {
+      return true;
+    };  // Only their headers count.
+  }
+}
+
+Messenger::~Messenger() = default;
+
+void Messenger::on_view() {
+  relay_->on_view();
+  flow_control_.on_view();
+}
+
+void Messenger::poll() {
+  relay_->poll();
+  flow_control_.poll();
+}
+
+bool Messenger::is_relayed(NodeId recipient) const {
+  return context_.uses_relays() && recipient != context_.get_self() &&
+         context_.get_view().find_member(recipient) != nullptr;
+}
+
+void Messenger::relay_message(NodeId recipient, MessageType type, Bytes body) {
+  relay_->send_message(recipient, type, std::move(body));
+}
+
+NodeId Messenger::choose_first_hop(NodeId recipient) {
+  return is_relayed(recipient) ? relay_->choose_first_hop(recipient) : recipient;
+}
+
+bool Messenger::has_indirect_capacity(NodeId recipient) {
+  const NodeId hop = choose_first_hop(recipient);
+  return relay_->has_capacity(hop) && flow_control_.has_capacity(hop);
 }
 
 void Messenger::send_echo(NodeId recipient, std::size_t padding_size) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <unordered_map>
 
@@ -50,10 +51,20 @@ struct Echo {
 using EchoRequest = Echo<MessageType::echo_request>;
 using EchoReply = Echo<MessageType::echo_reply>;
 
+class MessageRelay;
+
 /// Sends typed messages to members, and passes received ones to their handlers.
 class Messenger {
  public:
   explicit Messenger(MemberContext& context);
+  ~Messenger();
+  Messenger(const Messenger&) = delete;
+  Messenger& operator=(const Messenger&) = delete;
+
+  void on_view();
+
+  /// Call it after the layers that send bulk messages, so that those of one poll share packets.
+  void poll();
 
   /// Sends to a member, which may be this node. Does nothing if the view does not contain `recipient`.
   template <typename Message>
@@ -64,6 +75,22 @@ class Messenger {
       reply(Sender{.id = recipient, .address = member->process.address}, message);
     }
   }
+
+  /// Like send(), for the streams that connect every pair of members. A large job uses a MessageRelay.
+  template <typename Message>
+  void send_indirectly(NodeId recipient, const Message& message) {
+    if (is_relayed(recipient)) {
+      relay_message(recipient, Message::type, encode(message));
+    } else {
+      send(recipient, message);
+    }
+  }
+
+  /// Returns the member to which send_indirectly() would pass a message for `recipient`.
+  [[nodiscard]] NodeId choose_first_hop(NodeId recipient);
+
+  /// FlowControl::has_capacity() for send_indirectly().
+  [[nodiscard]] bool has_indirect_capacity(NodeId recipient);
 
   /// Answers a request that its sender repeats on a timer. `send_time` is that of the previous answer, or
   /// `never`, and is updated. A large answer is sent again only once an echo shows that the previous one is
@@ -123,12 +150,15 @@ class Messenger {
   /// A smaller message takes one packet, as an echo does.
   static constexpr std::size_t max_repeated_size = 1400;
 
+  [[nodiscard]] bool is_relayed(NodeId recipient) const;
+  void relay_message(NodeId recipient, MessageType type, Bytes body);
   void on_echo_request(const Sender& sender, EchoRequest request);
   void on_echo_reply(const Sender& sender, const EchoReply& reply);
 
   MemberContext& context_;
   FlowControl flow_control_{context_};
   std::unordered_map<MessageType, std::function<bool(const Sender&, const Decoder&)>> handlers_;
+  std::unique_ptr<MessageRelay> relay_;
   std::deque<SplicedBytes> local_messages_;
   std::unordered_map<NodeId, Time> echoed_times_;
   std::uint64_t rejected_message_count_ = 0;

@@ -304,6 +304,9 @@ Time Node::Lifecycle::poll_leave() {
   if (now >= overdue_time) {
     detector.announce_overdue_leave(std::max(options_.leave_timeout / 3, JobSettings().lease));
   }
+  if (now >= handover_time && !std::exchange(has_logged_leave_delay_, true)) {
+    environment_.log_event("leave_delayed", describe_duties(view, member_->get_context().get_self()));
+  }
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.
   if (now >= probe_time &&
@@ -487,6 +490,7 @@ void Node::Lifecycle::finish_run(ExitReason reason, std::string message) {
   exit_ = NodeExit{.reason = reason, .message = std::move(message)};
   if (member_) {
     member_->get_membership().notify_removed_leavers();
+    environment_.log_event("traffic", member_->get_membership().describe_traffic());
   }
   if (reason == ExitReason::left) {
     environment_.log_event("left", {});

@@ -190,6 +190,7 @@ void MemberStack::poll_layers(Report report) {
   replication_.process_commits();
   phase_values_.poll();
   const std::vector<Supply> supplies = tasks_.poll(report);
+  victim_.serve_thieves_from([this](ShardId thief) { return keys_.release_surplus(thief); });
   victim_.poll();
   if (tasks_.is_working()) {
     thief_.poll(supplies, victim_.find_unserved_hop_count());

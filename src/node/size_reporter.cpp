@@ -8,8 +8,10 @@ namespace {
 /// Small changes must cause no view, but the errors of all shards that one member holds must stay well below
 /// its limit. It can hold every object shard, and a few task shards, whose sizes fluctuate.
 bool is_size_outdated(const ShardConfig& shard, std::uint64_t actual_bytes, std::uint64_t min_limit_bytes) {
-  const auto ignored_bytes = std::clamp<std::uint64_t>(min_limit_bytes / 1024, 4, piece_bytes) *
-                             (shard.kind == ShardKind::tasks ? 32 : 1);
+  const auto pool_bytes = std::clamp<std::uint64_t>(min_limit_bytes / 1024, 4, piece_bytes);
+  // R52 orders the copies of shards from 1 MiB.
+  const std::uint64_t ignored_bytes =
+      shard.kind == ShardKind::tasks ? std::min<std::uint64_t>(32 * pool_bytes, 4 * piece_bytes) : pool_bytes;
   // R94: a replica that a split has made keeps empty containers, which a copied one lacks. If a change of the
   // primary changed the size, that could move the primary back.
   constexpr std::uint64_t max_overhead_bytes = 4096;

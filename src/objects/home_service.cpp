@@ -229,7 +229,7 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
       primary.release_entries();
     } else {
       // The barrier commits only if this primary was not deposed when it executed the reads.
-      primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
+      primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::deferred);
     }
   } else {
     result = submit_request(primary, request, requester.node);

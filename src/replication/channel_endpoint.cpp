@@ -11,6 +11,21 @@ namespace {
 constexpr std::size_t max_early_message_count = 256;
 constexpr std::uint64_t window_item_count = 64;
 
+/// Every task shard may flush to every object shard. The other channels have few peers.
+bool is_all_to_all(const ShardConfig& target) {
+  return target.kind == ShardKind::objects;
+}
+
+template <typename Message>
+void send_on_channel(Messenger& messenger, const ShardConfig& target, NodeId recipient,
+                     const Message& message) {
+  if (is_all_to_all(target)) {
+    messenger.send_indirectly(recipient, message);
+  } else {
+    messenger.send(recipient, message);
+  }
+}
+
 }  // namespace
 
 bool ChannelEndpoint::accepts_data() const {
@@ -50,7 +65,8 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
                               Urgency::deferred);
       });
   const ChannelReply reply{.source = data.source, .target = data.target, .receipt = receipt};
-  primary_.call_after_commit([this, sender, reply] { messenger_.send(sender, reply); });
+  primary_.call_after_commit(
+      [this, sender, reply] { send_on_channel(messenger_, primary_.get_config(), sender, reply); });
 }
 
 void ChannelEndpoint::deliver_early_data() {
@@ -158,7 +174,9 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
     }
     send_payloads(target, window, std::move(payloads));
   }
-  if (window.is_commit_probe_due(context_, messenger_.get_flow_control(), target.get_primary())) {
+  const NodeId hop =
+      is_all_to_all(target) ? messenger_.choose_first_hop(target.get_primary()) : target.get_primary();
+  if (window.is_commit_probe_due(context_, messenger_.get_flow_control(), hop)) {
     send_payloads(target, window, {});
   }
 }
@@ -166,10 +184,11 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
 void ChannelEndpoint::send_payloads(const ShardConfig& target, SendWindow& window,
                                     std::vector<SharedBytes> payloads) {
   const StreamPosition position = window.record_send(context_, payloads.size());
-  messenger_.send(target.get_primary(), ChannelData{.source = primary_.get_config().id,
-                                                    .target = target.id,
-                                                    .position = position,
-                                                    .payloads = std::move(payloads)});
+  send_on_channel(messenger_, target, target.get_primary(),
+                  ChannelData{.source = primary_.get_config().id,
+                              .target = target.id,
+                              .position = position,
+                              .payloads = std::move(payloads)});
 }
 
 }  // namespace lifeline::detail

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t window_bytes = 8 * piece_bytes;
 constexpr std::size_t max_pending_operation_bytes = std::size_t{16} << 20U;
 constexpr Duration short_deferral_time = std::chrono::milliseconds(1);
+constexpr Duration max_group_commit_interval = std::chrono::milliseconds(20);
 
 /// Equals 31 kB/s, so the dozen replicas of a pool on one node receive under 0.4 MB/s.
 constexpr Duration throttled_time_per_byte = std::chrono::microseconds(32);
@@ -82,10 +83,17 @@ void Primary::schedule_release(Urgency urgency) {
 }
 
 Duration Primary::get_release_delay(Urgency urgency) const {
-  // The end of a round waits for the deliveries to object shards, and they are too rare to share a commit.
-  if (urgency == Urgency::immediate || config_.kind == ShardKind::objects || followers_.empty() ||
+  if (urgency == Urgency::immediate || followers_.empty() ||
       replica_.count_bytes_between(released_index_, replica_.get_last_index()) >= piece_bytes) {
     return {};
+  }
+  if (config_.kind == ShardKind::objects) {
+    // Tasks and the end of a round wait for these entries, so only those that follow another commit wait.
+    const Duration interval =
+        std::min(4 * messenger_.get_flow_control().get_delivery_time(), max_group_commit_interval);
+    return context_.uses_group_commit()
+               ? std::max(last_release_time_ + interval - context_.get_time(), Duration{})
+               : Duration{};
   }
   if (config_.kind != ShardKind::tasks || config_.owner != context_.get_self()) {
     return short_deferral_time;
@@ -236,6 +244,7 @@ void Primary::poll(std::size_t copy_window_piece_count, PollBudget& copy_budget)
   if (!is_serving_ || context_.is_due(release_time_)) {
     released_index_ = replica_.get_last_index();
     release_time_ = never;
+    last_release_time_ = context_.get_time();
   }
   for (auto& [node, follower] : followers_) {
     if (!follower.is_counted) {

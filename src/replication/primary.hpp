@@ -136,6 +136,7 @@ class Primary {
   LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.
   LogIndex released_index_ = 0;        ///< Entries up to here are sent as soon as a follower's window allows.
   Time release_time_ = never;
+  Time last_release_time_{};
   Time replacement_deadline_ = never;  ///< R98: from then on, commits may resume with one replica missing.
 };
 

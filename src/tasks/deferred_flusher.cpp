@@ -62,6 +62,9 @@ void DeferredFlusher::poll() {
   if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
     idle_flush_time_ = {};  // A short round must not wait for the flushes of the previous ones.
   }
+  if (std::exchange(epoch_, context_.get_view().epoch) != context_.get_view().epoch) {
+    view_time_ = context_.get_time();
+  }
   const Time idle_flush_time = idle_flush_time_;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     const TaskMachine& machine = get_task_machine(*primary);
@@ -72,8 +75,7 @@ void DeferredFlusher::poll() {
     // The updates of a departed owner have an unknown age, and no more will join them.
     const bool is_own = primary->get_config().owner == context_.get_self();
     if (is_own && busy_flush_time_ == never) {
-      busy_flush_time_ =
-          context_.get_time() + context_.get_settings().checkpoint_interval * checkpoints_per_flush;
+      busy_flush_time_ = choose_flush_time();
     }
     const bool is_full = updates.get_byte_count() >= max_deferred_byte_count;
     const bool is_urgent = !is_own || machine.get_chunks().empty() || updates.has_record();
@@ -84,6 +86,14 @@ void DeferredFlusher::poll() {
     }
     is_backlogged_ |= updates.get_byte_count() >= 2 * max_deferred_byte_count;
   }
+}
+
+/// The flushes of several nodes share the packets of a relay only if they are simultaneous. All members
+/// install a view at about the same time, so that is their common clock.
+Time DeferredFlusher::choose_flush_time() const {
+  const Time now = context_.get_time();
+  const Duration interval = context_.get_settings().checkpoint_interval * checkpoints_per_flush;
+  return now + interval - (context_.uses_relays() ? (now - view_time_) % interval : Duration{});
 }
 
 bool DeferredFlusher::has_full_outbox(const Primary& primary) const {

@@ -21,6 +21,7 @@ class DeferredFlusher {
   [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
  private:
+  [[nodiscard]] Time choose_flush_time() const;
   [[nodiscard]] bool has_full_outbox(const Primary& primary) const;
   [[nodiscard]] bool has_current_routes(const RoutingTable& table) const;
   /// With `may_retain`, updates that combine to a small size stay in the shard.
@@ -35,6 +36,8 @@ class DeferredFlusher {
   std::set<ShardId> flushing_shards_;  ///< The strand computes their flush.
   Time busy_flush_time_ = never;       ///< Of this node's own shard.
   Time idle_flush_time_{};
+  Epoch epoch_ = 0;
+  Time view_time_{};  ///< Of the first poll in `epoch_`.
   std::uint64_t phase_index_ = 0;
   bool is_backlogged_ = false;
 };

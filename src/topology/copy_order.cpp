@@ -1,5 +1,7 @@
 #include "topology/copy_order.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <span>
@@ -117,19 +119,33 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
 }
 
 bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive) {
-  bool awaits_large_copy = false;
+  bool awaits_copy = false;
   bool is_needed = view.is_voter(leaver);
   for (const ShardConfig& shard : view.shards) {
     if (shard.has_replica(leaver)) {
-      awaits_large_copy |= has_large_copy(shard);
+      awaits_copy |= !shard.learners.empty();
       is_needed |= std::ranges::none_of(shard.replicas, [&](NodeId id) {
         return id != leaver && !view.find_member(id)->is_leaving && is_alive(id);
       });
       is_needed |= shard.get_primary() == leaver;
     }
   }
-  // Without a large copy, only a silent replica can have delayed the handover, and that one may not stay.
-  return awaits_large_copy && !is_needed;
+  // Without a copy, only a silent replica can have delayed the handover, and that one may not stay.
+  return awaits_copy && !is_needed;
+}
+
+std::string describe_duties(const View& view, NodeId leaver) {
+  constexpr std::array kind_names{"task shard", "object shard", "key partition"};
+  std::string text = view.is_voter(leaver) ? "a vote" : "no vote";
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.has_replica(leaver)) {
+      text += fmt::format("; {} of {} {}: {} bytes, {} staying replicas, {} learners",
+                          shard.get_primary() == leaver ? "primary" : "backup",
+                          kind_names.at(to_number(shard.kind)), to_number(shard.id), shard.memory_bytes,
+                          count_staying_replicas(view, shard), shard.learners.size());
+    }
+  }
+  return text;
 }
 
 void order_copies(View& view, std::size_t replica_count, bool may_change_primaries) {
@@ -172,14 +188,11 @@ void order_copies(View& view, std::size_t replica_count, bool may_change_primari
   }
 }
 
-std::set<NodeId> find_handover_senders(const View& view) {
-  std::set<NodeId> nodes;
-  for (const ShardConfig& shard : view.shards) {
-    if (has_large_copy(shard) && count_staying_replicas(view, shard) < shard.replicas.size()) {
-      nodes.insert(shard.get_primary());
-    }
-  }
-  return nodes;
+bool has_urgent_handover(const View& view) {
+  return std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+    return !shard.learners.empty() &&
+           count_staying_replicas(view, shard) < std::min<std::size_t>(2, shard.replicas.size());
+  });
 }
 
 std::set<NodeId> find_rescue_nodes(const View& view) {

@@ -25,7 +25,10 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
 /// the result is false.
 bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive);
 
-/// Returns the members that send a large copy for which a leaver waits.
-std::set<NodeId> find_handover_senders(const View& view);
+/// Lists what `leaver` has not handed over, for the event log.
+std::string describe_duties(const View& view, NodeId leaver);
+
+/// Whether a shard of a leaver is being copied, and has fewer than two staying replicas.
+bool has_urgent_handover(const View& view);
 
 }  // namespace lifeline::detail

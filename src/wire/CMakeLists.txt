@@ -1,3 +1,4 @@
 lifeline_add_layer(wire
-  SOURCES executor.cpp forked_descriptors.cpp hash.cpp invariant.cpp solution_digest.cpp thread_reserve.cpp user_code.cpp
+  SOURCES executor.cpp forked_descriptors.cpp hash.cpp invariant.cpp message_names.cpp solution_digest.cpp
+          thread_reserve.cpp user_code.cpp
   DEPENDS fmt::fmt-header-only external_xxhash)

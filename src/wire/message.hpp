@@ -26,7 +26,8 @@ enum class MessageType : std::uint8_t {
   probe_reply,
   join_values,
   // flow control
-  flow_acknowledgement = 26,
+  relay_bundle = 25,
+  flow_acknowledgement,
   flow_probe,
   // the speed of members
   echo_request = 28,

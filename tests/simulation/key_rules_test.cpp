@@ -324,6 +324,21 @@ TEST_P(KeyRules, AKeyThatNeverRanIsCaught) {
   expect_failure("^(early done|exact result)");
 }
 
+TEST_P(KeyRules, ThievesGetPendingTasksFromPartitions) {
+  get_settings().workload = {.phase_task_counts = {100},
+                             .task_duration = 1ms,
+                             .key_count = 2000,
+                             .tasks_per_key = 40,
+                             .key_fanout = 8,
+                             .record_padding_size = 20'000};
+  get_settings().job.initial_node_count = 5;
+  start_nodes(5);
+  const Process& joiner = get_cluster().start_process();
+  wait_for_branch("keyed_tasks_sent_to_thief");
+  wait_until([&] { return joiner.get_history().all_workers_busy_time != never; }, 1s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KeyRules, get_scenario_seeds());
 
 }  // namespace

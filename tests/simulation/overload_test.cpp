@@ -15,6 +15,16 @@ class Overload : public Scenario {
     start_run(node_count, work_time);
   }
 
+  void start_saturating_closure(std::uint64_t key_count, LinkCapacity capacity) {
+    get_settings().workload = {.phase_task_counts = {40'000},
+                               .task_duration = 1ms,
+                               .key_count = key_count,
+                               .key_fanout = 8,
+                               .record_padding_size = 8000};
+    start_nodes(16);
+    get_faults().overload_cluster({.link_capacity = capacity}, 60s);
+  }
+
   /// For `duration`, delays each packet by `delay`, like a standing queue.
   void delay_packets(Duration duration, Duration delay) {
     get_faults().overload_cluster({}, duration);
@@ -114,6 +124,21 @@ TEST_P(Overload, R250LinkBetweenCongestedNodesIsBrokenOnlyAfterAbout100RoundTrip
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(Overload, R250LinkOfAHotSpotIsNotBrokenWhileOnlyWitnessesKnowItsRoundTrip) {
+  start_run(10, 20s);
+  const ProcessList voters = get_processes(get_view().voters);
+  Process& hot_spot = *voters.at(1);
+  get_faults().overload_cluster({}, 20s);
+  get_cluster().get_network().add_interceptor([endpoint = hot_spot.get_endpoint()](Packet& packet) {
+    packet.extra_delay = packet.source == endpoint || packet.destination == endpoint ? 100ms : 0ms;
+  });
+  get_cluster().run_for(2s);
+  get_faults().break_link(hot_spot, *voters.at(2), 9s, {.retains_packets = true});
+  get_cluster().run_for(5s);
+  get_faults().break_link(hot_spot, get_coordinator(), 2500ms, {.retains_packets = true});
+  expect_no_eviction();
+}
+
 TEST_P(Overload, R250LeaseAppliesAgainAfterTheCongestion) {
   start_run(10, 15s);
   delay_packets(4s, 500ms);
@@ -131,16 +156,22 @@ TEST_P(Overload, SaturatedLinksEvictOnlyTheSilentNode) {
 }
 
 TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
-  get_settings().workload = {.phase_task_counts = {40'000},
-                             .task_duration = 1ms,
-                             .key_count = 3000,
-                             .key_fanout = 8,
-                             .record_padding_size = 8000};
-  start_nodes(16);
-  get_faults().overload_cluster(
-      {.link_capacity = LinkCapacity{.bytes_per_second = 0.5e6, .segments_per_second = 400}}, 60s);
+  start_saturating_closure(3000, {.bytes_per_second = 0.5e6, .segments_per_second = 400});
   wait_until([&] { return get_view().has_ended(); }, 60s);
   expect_no_eviction();
+}
+
+TEST_P(Overload, R53LeaversOfASaturatingClosureExitWithinTheirNotice) {
+  start_saturating_closure(3000, {.bytes_per_second = 2e6, .segments_per_second = 1000});
+  get_cluster().run_for(3s);
+  ProcessList leavers = get_processes(get_config(get_task_shard(*get_non_voters().front())).replicas);
+  leavers.resize(2);
+  get_faults().reclaim_processes(leavers);
+  wait_for_branch("keys_yield_to_handover");
+  expect_no_eviction();
+  for (const Process* leaver : leavers) {
+    EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+  }
 }
 
 TEST_P(Overload, CpuShortageEvictsNobodyAndKeepsNoLeaver) {

@@ -308,7 +308,9 @@ TEST_P(Retirement, R18PhaseDoesNotEndWhileAResultMoves) {
   get_cluster().run_for(100ms);
   Process& leaver = *get_non_voters().back();
   const Network::BlockId copy_block = hold_packets(match_type(MessageType::copy_reply));
-  retire_shard(leaver);
+  const ShardId shard = retire_shard(leaver);
+  // R31: the leaver remains the primary for the write time of its shard, and moves no result.
+  wait_until([&] { return get_config(shard).get_primary() != leaver.get_id(); }, 500ms);
   release_packets(wave_block);
   get_cluster().run_for(500ms);
   ASSERT_EQ(count_branch("result_moved"), 0);

@@ -2,6 +2,7 @@
 #include "membership/flow_control.hpp"
 
 #include "keys/messages.hpp"
+#include "objects/messages.hpp"
 #include "recording_member.hpp"
 #include "replication/messages.hpp"
 
@@ -72,6 +73,23 @@ TEST_F(BulkTraffic, AllPeersShareOneWindowThatControlMessagesBypass) {
   EXPECT_EQ(receive_keys(peers[0]), 2U);
   EXPECT_TRUE(take_messages<Append>(peers[1]).empty());
   EXPECT_EQ(take_messages<AppendReply>(peers[1]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, LargeObjectRequestsWaitForTheWindowAndAreNotOvertaken) {
+  send_keys(peers[0], 10);
+  get_messenger().send(peers[1], ObjectRequest{.operations = SharedBytes(Bytes(message_size, '\0'))});
+  get_messenger().send(peers[1], ObjectRequest{.kind = ObjectRequest::Kind::probe});
+  get_messenger().send(peers[2], ObjectRequest{});
+  EXPECT_TRUE(take_messages<ObjectRequest>(peers[1]).empty());
+  EXPECT_EQ(take_messages<ObjectRequest>(peers[2]).size(), 1U);
+  for (int round = 0; round < 3; ++round) {
+    receive_keys(peers[0]);
+    acknowledge_keys(peers[0]);
+    poll_after(1ms);
+  }
+  const std::vector<ObjectRequest> requests = take_messages<ObjectRequest>(peers[1]);
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_EQ(requests.back().kind, ObjectRequest::Kind::probe);
 }
 
 TEST_F(BulkTraffic, SmallMessagesCountAsPacketsAndThenShareOne) {

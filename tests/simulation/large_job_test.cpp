@@ -1,0 +1,109 @@
+// What changes in a job with many members: keys and deferred updates take two hops, and reads share commits.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "membership/message_relay.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class LargeJob : public Scenario {
+ protected:
+  using PeerSets = std::map<EndpointIndex, std::set<EndpointIndex>>;
+
+  static constexpr std::uint32_t grid_width = 4;
+  static constexpr std::uint32_t node_count = grid_width * grid_width;
+
+  void SetUp() override { get_settings().job.max_direct_reporter_count = 1; }
+
+  void start_closure() {
+    get_settings().workload = {.phase_task_counts = {100},
+                               .task_duration = 1ms,
+                               .key_count = 4000,
+                               .tasks_per_key = node_count * ProcessSpec().worker_count * 3 / 2};
+    get_settings().job.initial_node_count = node_count;
+    start_nodes(node_count);
+    wait_for_branch("message_relayed");
+  }
+
+  /// Returns the recipients of the packets of `types` during the next `duration`, by sender.
+  PeerSets record_peers(const std::set<MessageType>& types, Duration duration) {
+    const auto peers = std::make_shared<PeerSets>();
+    get_cluster().get_network().add_interceptor([peers, types](const Packet& packet) {
+      if (types.contains(packet.get_type())) {
+        (*peers)[packet.source].insert(packet.destination);
+      }
+    });
+    get_cluster().run_for(duration);
+    return *peers;
+  }
+
+  /// Matches the first relayed message of `type` whose origin is not its relay.
+  Packet wait_for_second_hop(MessageType type) {
+    return wait_for_packet([type](const Packet& packet) {
+      return std::ranges::any_of(read_message<RelayBundle>(packet).value_or(RelayBundle{}).messages,
+                                 [&](const RelayedMessage& message) {
+                                   return message.type == type &&
+                                          message.origin != read_header(packet).sender;
+                                 });
+    });
+  }
+};
+
+TEST_P(LargeJob, KeysReachOnlyTheRowAndTheColumnOfTheirSender) {
+  start_closure();
+  const PeerSets peers =
+      record_peers({MessageType::key_data, MessageType::key_receipt, MessageType::relay_bundle}, 2s);
+  EXPECT_THAT(peers, testing::SizeIs(node_count));
+  EXPECT_THAT(peers, testing::Each(testing::Pair(testing::_, testing::SizeIs(2 * (grid_width - 1)))));
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, KeysInACrashedRelayAreSentAgain) {
+  start_closure();
+  const Packet packet = wait_for_second_hop(MessageType::key_data);
+  get_faults().crash_processes({&get_cluster().get_process(read_header(packet).sender)}, CloseMode::silent);
+  wait_for_branch("silent_relay_bypassed");
+  EXPECT_EQ(count_branch("link_endpoint_evicted"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, R5RelayedMessagesOfAnEvictedOriginAreRefused) {
+  start_closure();
+  Process& evicted = *get_non_voters().front();
+  const NodeId origin = evicted.get_id();
+  get_faults().crash_processes({&evicted}, CloseMode::reset);
+  wait_until([&] { return get_view().find_member(origin) == nullptr; });
+  get_cluster().run_for(100ms);
+  const std::uint64_t refusal_count = count_branch("relayed_message_refused");
+  const Process& destination = *get_non_voters().front();
+  inject_message(
+      get_coordinator(), destination,
+      RelayBundle{{{.type = MessageType::key_data, .origin = origin, .destination = destination.get_id()}}});
+  get_cluster().run_for(10ms);
+  EXPECT_EQ(count_branch("relayed_message_refused"), refusal_count + 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, DeferredUpdatesApplyOnceThroughTheCrashOfARelay) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  const Packet packet = wait_for_second_hop(MessageType::channel_data);
+  get_faults().crash_processes({&get_cluster().get_process(read_header(packet).sender)}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, ReadsOfTasksContactNoBackup) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 6s);
+  EXPECT_THAT(record_peers({MessageType::object_request}, 1s), testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(record_peers({MessageType::term_query}, 2s), testing::IsEmpty());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeJob, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
