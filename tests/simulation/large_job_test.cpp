@@ -21,8 +21,8 @@ class LargeJob : public Scenario {
   void start_closure() {
     get_settings().workload = {.phase_task_counts = {100},
                                .task_duration = 1ms,
-                               .key_count = 4000,
-                               .tasks_per_key = node_count * ProcessSpec().worker_count * 3 / 2};
+                               .key_count = 500,
+                               .tasks_per_key = node_count * ProcessSpec().worker_count * 8};
     get_settings().job.initial_node_count = node_count;
     start_nodes(node_count);
     wait_for_branch("message_relayed");
