@@ -32,3 +32,9 @@ The simulator varies the outage (pause, isolation, broken link), the role of the
 - Relays, and the balancer of primaries, chose a returned holder as a learner, which would have deleted its copy. An invariant of the planner found both.
 
 Five nodes cannot survive these faults: the eviction leaves four members, of which two are no majority.
+
+## No general rule
+
+Three replicas tolerate two faults, and this is a third. The evicted copy is usable only while the shard has committed nothing without it. So every rule that covers a crash late in a slow copy
+either stalls the shard for the whole copy, or makes the learner a third holder of new entries, which an evicted primary cannot continue. A restart now takes back no reply, so it costs less than
+stalling after each silent crash. The limit of one lease stays.

@@ -36,7 +36,7 @@ second task with the same operand released the entry of one that still ran.
 | An entry has the hash of its task, and the latest equal execution takes it over | Built first. It needs no proposer, but the second of two equal tasks releases the first while that runs. |
 | One entry for each call, with the task's hash, its publication and its proposer | Chosen. |
 
-A publication confirms its own entries by one id for each object. The reply names the other proposers with an equal entry. The worker's node keeps those that its view has rolled back, and each
+A publication confirms its own entries one by one. Removing all entries with its id was wrong for a call that is still pending, which the simulator's tasks have. The reply names the other proposers with an equal entry. The worker's node keeps those that its view has rolled back, and each
 repetition then removes one such entry. That decision cannot be the home's, whose replicas must agree without a view. A new task that equals a rolled-back one still passes for its repetition, and
 the repetition for the new one.
 

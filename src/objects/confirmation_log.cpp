@@ -35,8 +35,9 @@ void ConfirmationLog::add_unconfirmed_call(const Call& call, const UnconfirmedRe
   const std::scoped_lock lock(mutex_);
   std::vector<UpdateConfirmation>& confirmations =
       get_entry(call.key.address, call.type).update_confirmations;
+  // One without an `unlisted_count` confirms a single listed update, since later calls may be pending.
   auto confirmation = std::ranges::find_if(confirmations, [&](const UpdateConfirmation& other) {
-    return other.publication_id == publication_id && other.opcode == opcode;
+    return !result.is_listed && other.unlisted_count > 0 && other.opcode == opcode;
   });
   if (confirmation == confirmations.end()) {
     confirmation = confirmations.insert(confirmation, {.publication_id = publication_id, .opcode = opcode});

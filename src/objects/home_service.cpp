@@ -351,13 +351,16 @@ void HomeService::expire_sessions() {
     return;
   }
   const bool is_first = expiry_time_ == never;
-  expiry_time_ = context_.schedule_after(context_.get_settings().lease * expiry_interval_lease_count);
+  const Duration interval = context_.get_settings().lease * expiry_interval_lease_count;
+  expiry_time_ = context_.schedule_after(interval);
+  // A client cannot renew its session while its requests wait, or the reply that opens the session does.
+  const bool are_clients_waiting =
+      log_writer_.is_congested() || reply_gate_.has_reply_since(context_.get_time() - interval);
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
-    // A client whose requests wait cannot renew its session.
-    if (is_first || !is_settled || log_writer_.is_congested() ||
-        context_.get_view().snapshot_origin.is_final || !primary->is_serving()) {
+    if (is_first || !is_settled || are_clients_waiting || context_.get_view().snapshot_origin.is_final ||
+        !primary->is_serving()) {
       continue;
     }
     log_writer_.release_records(*primary);

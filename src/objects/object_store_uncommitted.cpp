@@ -1,22 +1,44 @@
 // The part of ObjectStore that keeps a repeated task from undoing the update of a client (R220). Its state
-// consists of objects of two hidden groups, so captures hold it, and a split divides it.
+// consists of objects of three hidden groups, so captures hold it, and a split divides it.
 #include <algorithm>
 
 #include "objects/object_store.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// The summaries are stored apart from the list, so that an update of a busy object does not store that
+/// again.
+constexpr std::uint64_t summary_group = 16;
+
+}  // namespace
 
 UncommittedUpdates ObjectStore::load_uncommitted_updates(const ObjectAddress& address) const {
-  const std::optional<StoredObject> updates = find_object({.address = address, .group = uncommitted_group});
-  return updates ? decode<UncommittedUpdates>(updates->state) : UncommittedUpdates();
+  UncommittedUpdates updates;
+  if (const std::optional<StoredObject> list =
+          find_object({.address = address, .group = uncommitted_group})) {
+    updates.listed_updates = list->state;
+    if (const std::optional<StoredObject> summaries =
+            find_object({.address = address, .group = summary_group})) {
+      Decoder(summaries->state).read_into(updates.summaries);
+    }
+  }
+  return updates;
 }
 
 void ObjectStore::store_uncommitted_updates(const ObjectAddress& address, const UncommittedUpdates& updates) {
-  const ObjectKey key{.address = address, .group = uncommitted_group};
+  const ObjectKey list_key{.address = address, .group = uncommitted_group};
+  const ObjectKey summary_key{.address = address, .group = summary_group};
   if (updates.is_empty()) {
-    remove_object(key);
+    remove_object(list_key);
+  } else if (const std::optional<StoredObject> list = find_object(list_key);
+             !list || list->state != updates.listed_updates) {
+    put_object(list_key, 0, updates.listed_updates);
+  }
+  if (updates.summaries.empty()) {
+    remove_object(summary_key);
   } else {
-    put_object(key, 0, encode(updates));
+    put_object(summary_key, 0, encode(updates.summaries));
   }
 }
 
@@ -59,7 +81,7 @@ void ObjectStore::discard_uncommitted_updates() {
     });
   }
   for (const ObjectAddress& address : addresses) {
-    remove_object({.address = address, .group = uncommitted_group});
+    store_uncommitted_updates(address, {});
   }
 }
 

@@ -77,6 +77,11 @@ void ReplyGate::poll() {
   std::erase_if(streams_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+bool ReplyGate::has_reply_since(Time time) const {
+  return std::ranges::any_of(streams_,
+                             [time](const auto& entry) { return entry.second.front().commit_time <= time; });
+}
+
 void ReplyGate::release_all_replies() {
   for (auto& [key, stream] : std::exchange(streams_, {})) {
     while (!stream.empty()) {

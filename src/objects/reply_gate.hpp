@@ -40,6 +40,9 @@ class ReplyGate {
     return !streams_.empty() && max_required_snapshot_ > context_.get_view().recovery.saved_snapshot;
   }
 
+  /// Whether a reply has been held since `time` or longer.
+  [[nodiscard]] bool has_reply_since(Time time) const;
+
  private:
   struct HeldReply {
     /// Absent if it was dropped. The reply to a later probe then makes the client repeat the request.

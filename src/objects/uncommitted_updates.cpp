@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <new>
-#include <utility>
 
 #include "wire/hash.hpp"
 #include "wire/user_code.hpp"
@@ -58,12 +57,14 @@ void visit_listed_updates(BytesView updates, const auto& visit) {
   }
 }
 
-void erase_listed_updates(Bytes& updates, const auto& is_erased) {
-  visit_listed_updates(std::exchange(updates, {}), [&](const ListedUpdate& listed, BytesView encoding) {
-    if (!is_erased(listed)) {
-      updates += encoding;
-    }
+void erase_first_update(Bytes& updates, const auto& matches) {
+  BytesView entry;
+  visit_listed_updates(updates, [&](const ListedUpdate& listed, BytesView encoding) {
+    entry = entry.empty() && matches(listed) ? encoding : entry;
   });
+  if (!entry.empty()) {
+    updates.erase(static_cast<std::size_t>(entry.data() - updates.data()), entry.size());
+  }
 }
 
 /// Searching the bytes is much faster than decoding them, and a false match costs only time.
@@ -125,24 +126,23 @@ UnconfirmedResult UncommittedUpdates::add_update(TypeId type, const TaskUpdate& 
 }
 
 void UncommittedUpdates::confirm_updates(const UpdateConfirmation& confirmation) {
-  if (may_contain_hash(listed_updates, confirmation.publication_id)) {
-    erase_listed_updates(listed_updates, [&](const ListedUpdate& listed) {
-      return listed.publication_id == confirmation.publication_id;
+  if (confirmation.unlisted_count == 0) {
+    erase_first_update(listed_updates, [&](const ListedUpdate& listed) {
+      return listed.publication_id == confirmation.publication_id &&
+             listed.update.opcode == confirmation.opcode;
     });
   }
   // Several rolled-back tasks may be equal, so each repetition confirms only one.
   for (const EqualUpdates& repeated : confirmation.repeated_updates) {
-    bool is_confirmed = false;
-    erase_listed_updates(listed_updates, [&](const ListedUpdate& listed) {
+    erase_first_update(listed_updates, [&](const ListedUpdate& listed) {
       return listed.update_hash == repeated.update_hash &&
-             std::ranges::count(repeated.proposers, listed.proposer) > 0 &&
-             !std::exchange(is_confirmed, true);
+             std::ranges::count(repeated.proposers, listed.proposer) > 0;
     });
   }
-  if (const auto summary = std::ranges::find(summaries, confirmation.opcode, &Summary::opcode);
-      summary != summaries.end() && (summary->update_count -= confirmation.unlisted_count) == 0) {
-    summaries.erase(summary);
+  for (Summary& summary : summaries) {
+    summary.update_count -= summary.opcode == confirmation.opcode ? confirmation.unlisted_count : 0;
   }
+  std::erase_if(summaries, [](const Summary& summary) { return summary.update_count == 0; });
 }
 
 bool UncommittedUpdates::may_undo_update(TypeId type, Opcode client_opcode, BytesView state) const {

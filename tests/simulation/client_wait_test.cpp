@@ -98,6 +98,18 @@ TEST_P(ClientWaits, ClientThatAwaitsASnapshotDelaysNoOtherClientOfItsShard) {
   EXPECT_EQ(read->result, encode(5L));
 }
 
+TEST_P(ClientWaits, SessionWhoseOpeningWaitsForTheDiskDoesNotExpire) {
+  get_settings().job.lease = 200ms;
+  get_settings().job.object_shard_count = 1;
+  start_run(1, 600s);
+  get_disk().fails_shard_writes = true;
+  const CallPointer creation = start_call(0, Opcode::create, encode(0L));
+  get_cluster().run_for(200 * get_settings().job.lease);
+  ASSERT_EQ(creation->is_done, 0U);
+  get_disk() = {};
+  wait_for_result(creation);
+}
+
 TEST_P(ClientWaits, SnapshotsForWaitingClientsRunForAtMostHalfOfTheTime) {
   start_run(3, 60s);
   get_disk().bytes_per_second = 1e4;

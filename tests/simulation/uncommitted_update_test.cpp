@@ -281,6 +281,19 @@ TEST_P(UncommittedUpdate, R220CommitOfAnEqualTaskReleasesNoRunningOne) {
   }
 }
 
+TEST_P(UncommittedUpdate, R220PublicationConfirmsNoCallThatIsStillPending) {
+  run_task_update(Opcode::update_min, 5);
+  const CallPointer update = make_integer_call(0, Opcode::update_min, encode(3L));
+  get_task().start_call(update, false);
+  const Bytes confirmations = get_task().take_deferred_updates();
+  wait_for_result(update);
+  deliver_confirmations(confirmations);
+  const CallPointer write = start_call(0, Opcode::write, encode(4L));
+  EXPECT_TRUE(is_waiting(write));
+  commit_task();
+  wait_for_result(write);
+}
+
 TEST_P(UncommittedUpdate, R220EachOfTwoEqualTasksMustBeRepeated) {
   run_task_update(Opcode::update_min, 3);
   run_task_update(Opcode::update_min, 3);
