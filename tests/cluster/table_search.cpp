@@ -3,6 +3,7 @@
 //
 // With --control, each reading task repeats itself until that file exists.
 #include <chrono>
+#include <cstdlib>
 #include <filesystem>
 #include <numeric>
 #include <thread>
@@ -11,7 +12,9 @@
 
 namespace {
 
+template <bool IsThreadSafe>
 struct TableSearch {
+  static constexpr bool is_thread_safe = IsThreadSafe;
   using Context = lifeline::Context<TableSearch>;
   using Result = lifeline::Sum<>;
   static constexpr std::uint64_t rounds_per_table = 3;
@@ -104,5 +107,8 @@ struct TableSearch {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return lifeline::run_main<TableSearch>(argc, argv);
+  if (std::getenv("LIFELINE_TEST_WORKER_PROCESSES") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
+    return lifeline::run_main<TableSearch<false>>(argc, argv);
+  }
+  return lifeline::run_main<TableSearch<true>>(argc, argv);
 }

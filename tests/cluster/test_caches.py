@@ -1,4 +1,4 @@
-"""No entry of a Cache, and no remembered entry of a Table, outlives its round or the rollback of its task."""
+"""No entry of a Cache outlives its round or the rollback of its task, and none of a Table its `destroy`."""
 
 import json
 import signal

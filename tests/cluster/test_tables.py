@@ -50,6 +50,14 @@ def test_no_entry_outlives_destroy_through_a_pause_a_crash_and_a_leave(cluster):
     assert cluster.wait_for_result()["result"] == key_count * table_count * ROUNDS_PER_TABLE
 
 
+def test_worker_processes_see_no_destroyed_entry(cluster):
+    key_count, table_count = 5000, 4
+    cluster.program = PROGRAM
+    cluster.command_prefix = ["env", "LIFELINE_TEST_WORKER_PROCESSES=1"]
+    cluster.start_nodes(3, "--key-count", key_count, "--table-count", table_count, "--sleep-us", 10_000)
+    assert cluster.wait_for_result()["result"] == key_count * table_count * ROUNDS_PER_TABLE
+
+
 def test_table_that_exceeds_the_memory_of_its_reader_is_read_within_that_memory(cluster):
     key_count, limit_mib = 50_000, 160
     start_holders(cluster, key_count, "--value-size", 4000)
