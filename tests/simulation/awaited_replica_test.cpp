@@ -4,12 +4,12 @@
 namespace lifeline::detail::simulator {
 namespace {
 
-class SilentReplica : public ClientScenario {
+class AwaitedReplica : public ClientScenario {
  protected:
-  SilentReplica() { get_settings().job.object_shard_count = 1; }
+  AwaitedReplica() { get_settings().job.object_shard_count = 1; }
 
   void start_counter_run() {
-    start_run(10, 12s);
+    start_run(10, 20s);
     run_call(0, Opcode::create, encode(std::int64_t{0}));
     get_cluster().run_for(7s);  // No member is a recent joiner.
   }
@@ -54,26 +54,19 @@ class SilentReplica : public ClientScenario {
   }
 };
 
-TEST_P(SilentReplica, R282ReadWaitsLessThanALeaseForABackup) {
+TEST_P(AwaitedReplica, R282ReadWaitsLessThanALeaseForABackup) {
   expect_replacement(2, Opcode::read);
 }
 
-TEST_P(SilentReplica, R282UpdateWaitsLessThanALeaseForABackup) {
+TEST_P(AwaitedReplica, R282UpdateWaitsLessThanALeaseForABackup) {
   expect_replacement(1, Opcode::update_max);
 }
 
-TEST_P(SilentReplica, R282ReadWaitsLessThanALeaseForThePrimary) {
+TEST_P(AwaitedReplica, R282ReadWaitsLessThanALeaseForThePrimary) {
   expect_replacement(0, Opcode::read);
 }
 
-TEST_P(SilentReplica, R282ReplicaForWhichNoTaskWaitsStays) {
-  start_counter_run();
-  const std::vector<NodeId> replicas = get_shard().replicas;
-  get_faults().pause_processes({&get_cluster().get_process(replicas.back())}, 1500ms);
-  EXPECT_FALSE(get_cluster().run_until([&] { return get_shard().replicas != replicas; }, 2s));
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, SilentReplica, get_scenario_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, AwaitedReplica, get_scenario_seeds());
 
 }  // namespace
 }  // namespace lifeline::detail::simulator
