@@ -7,35 +7,45 @@ INSTALL_PACKAGES ?= yes
 
 # Each cluster test starts several nodes with several workers each.
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+PYTHON_TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The outage tests mostly wait for timeouts, and their tasks sleep.
 OUTAGE_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 2 )))
 # These run alone, because the CPU time of concurrent tests would count as lost efficiency.
 EFFICIENCY_TESTS = tests/cluster/outages/test_promise_check.py
 # PYTEST_FLAGS may select none of them.
 PYTEST_NO_TESTS_EXIT_CODE = 5
+PYTHON_FLAG = -DPython_EXECUTABLE="$$(command -v $(PYTHON))"
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
 
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
-.PHONY: build build-tests demo test test-installation test-nfs test-conda fuzz lint clean
+.PHONY: build python build-tests demo test test-installation test-nfs test-conda fuzz lint clean
 .NOTPARALLEL:
 
 build: packages-build
-	cmake --preset $(PRESET) -DLIFELINE_BUILD_TESTS=OFF
+	cmake --preset $(PRESET) -DLIFELINE_BUILD_TESTS=OFF -DLIFELINE_BUILD_PYTHON=OFF
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
+
+python: packages-python
+	cmake --preset $(PRESET) -DLIFELINE_BUILD_TESTS=OFF -DLIFELINE_BUILD_PYTHON=ON $(PYTHON_FLAG)
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target python
 
 demo: build
 	tools/demo.sh
 
 build-tests: packages-test
-	cmake --preset $(PRESET)
+	cmake --preset $(PRESET) $(PYTHON_FLAG)
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
 
 test: build-tests
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
 	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster \
 	  --ignore tests/cluster/outages
+ifeq ($(filter asan tsan,$(PRESET)),)
+	$(PYTHON) -m pytest -ra --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) tests/python \
+	  || test $$? -eq $(PYTEST_NO_TESTS_EXIT_CODE)
+endif
 	$(PYTHON) -m pytest -ra --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages \
 	  --ignore $(EFFICIENCY_TESTS)
 	$(PYTHON) -m pytest -ra $(PYTEST_FLAGS) $(EFFICIENCY_TESTS) || test $$? -eq $(PYTEST_NO_TESTS_EXIT_CODE)
@@ -63,7 +73,7 @@ lint: packages-ci
 	git ls-files -z '*.cpp' '*.hpp' | xargs -0 clang-format-19 --dry-run --Werror
 	git ls-files -z '*.py' | xargs -0 $(PYTHON) -m flake8
 	git ls-files -z '*.py' ':!tests/' | MYPYPATH=tests/cluster xargs -0 --no-run-if-empty $(PYTHON) -m mypy --strict
-	cmake --preset debug
+	cmake --preset debug $(PYTHON_FLAG)
 	$(PYTHON) "$$(command -v run-clang-tidy-19)" -quiet -j $(JOBS) -p build/debug '^(?!$(CURDIR)/build/)'
 
 clean:

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Usage: install_packages.sh build|test|ci
+# Usage: install_packages.sh build|python|test|ci
 # Installs the missing Debian packages of that group of packages.txt and of the groups above it. Needs root or
 # sudo only if one is missing. Does nothing on a system without dpkg.
 set -euo pipefail
 
-group=${1:?usage: install_packages.sh build|test|ci}
+group=${1:?usage: install_packages.sh build|python|test|ci}
 command -v dpkg-query >/dev/null || exit 0
 
 missing_packages=()

@@ -1,0 +1,103 @@
+"""The problem of a Python job: a line of JSON that describes the code, and then pickles."""
+
+import functools
+import hashlib
+import json
+import linecache
+import os
+import pickle
+import sys
+import types
+from typing import Any, TypedDict
+
+from ._pickling import compute_digest, dump_search
+from ._variables import collect_local_variables
+
+
+class Header(TypedDict):
+    kind: str
+    digest: str  # Of the search, with the code that is pickled by value.
+    path: list[str]  # The caller's `sys.path`.
+    modules: dict[str, tuple[str, str]]  # The file and its hash, by the name of the module.
+    variables: dict[str, str]  # The digest of the variables, by the name of the module.
+    cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
+
+
+@functools.cache
+def hash_file_version(path: str, _size: int, _modification_time_ns: int) -> str:
+    with open(path, "rb") as file:
+        return hashlib.file_digest(file, "sha1").hexdigest()
+
+
+def hash_file(path: str) -> str:
+    status = os.stat(path)
+    return hash_file_version(path, status.st_size, status.st_mtime_ns)
+
+
+def describe_modules() -> dict[str, tuple[str, str]]:
+    """Describe the imported modules that have a file, apart from the standard library and this package."""
+    modules = {}
+    for name, module in sys.modules.copy().items():
+        if name.partition(".")[0] not in {*sys.stdlib_module_names, "__main__", "__mp_main__", __package__}:
+            # An attribute lookup would load a lazy module.
+            path = (
+                object.__getattribute__(module, "__dict__").get("__file__")
+                if isinstance(module, types.ModuleType)
+                else None
+            )
+            if isinstance(path, str) and os.path.isfile(path):
+                modules[name] = (path, hash_file(path))
+    return modules
+
+
+def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:
+    file_names = {
+        value.__code__.co_filename for value in definitions if isinstance(value, types.FunctionType)
+    }
+    return {name: linecache.getlines(name) for name in file_names if not os.path.isfile(name)}
+
+
+def make_definition(search: object, kind: str) -> tuple[Header, bytes]:
+    """Return the header and all of the definition."""
+    try:
+        pickled_search, definitions = dump_search(search)
+    except Exception as error:
+        error.add_note(
+            "Nodes get the search as a pickle, with the global variables that its methods use. Create "
+            "whatever cannot be pickled in an imported module, or in a `functools.cached_property`."
+        )
+        raise
+    modules = describe_modules()
+    variables = collect_local_variables((name, path) for name, (path, _) in modules.items())
+    header = Header(
+        kind=kind,
+        digest=compute_digest(search),
+        path=[os.path.abspath(entry) for entry in sys.path],
+        modules=modules,
+        variables={name: compute_digest(values) for name, values in variables.items()},
+        cells=collect_cells(definitions),
+    )
+    pickled_variables = {name: pickle.dumps(values) for name, values in variables.items()}
+    return header, json.dumps(header).encode() + b"\n" + pickle.dumps((pickled_variables, pickled_search))
+
+
+def split_definition(definition: bytes) -> tuple[Header, bytes]:
+    line, _, pickles = definition.partition(b"\n")
+    return json.loads(line), pickles
+
+
+def list_changed_variables(header: Header, stored_header: Header) -> list[str]:
+    """Return the names of their modules."""
+    return [
+        name
+        for name, digest in header["variables"].items()
+        if stored_header["variables"].get(name, digest) != digest
+    ]
+
+
+def list_changed_files(header: Header) -> list[str]:
+    return [
+        path
+        for path, digest in header["modules"].values()
+        if os.path.isfile(path) and hash_file(path) != digest
+    ]

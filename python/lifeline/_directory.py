@@ -1,0 +1,133 @@
+"""The files of a Python job in `python/` of its job directory, and its command line."""
+
+import os
+import shlex
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from . import _native
+from ._definition import list_changed_files, list_changed_variables, make_definition, split_definition
+from ._errors import InputError
+from ._searches import PythonSearch
+from ._solvers import Solver
+
+PACKAGE_DIRECTORY = Path(__file__).resolve().parent
+TOOL_PATH = PACKAGE_DIRECTORY / "bin/lifeline"
+
+# Each worker has one core, and a thread pool would not survive the fork of the template process. With equal
+# hashes, a repeated task iterates over a set of strings in the same order.
+ENVIRONMENT = (
+    "OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 MKL_NUM_THREADS=1 BLIS_NUM_THREADS=1 "
+    "NUMEXPR_NUM_THREADS=1 NUMBA_NUM_THREADS=1 OMP_PROC_BIND=false PYTHONHASHSEED=0"
+)
+
+
+def write_file(path: Path, contents: bytes, mode: int = 0o600) -> Path:
+    """Replace the file atomically and durably, since nodes may be starting."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix="partial-", delete=False) as file:
+        file.write(contents)
+        file.flush()
+        os.fchmod(file.fileno(), mode)
+        os.fsync(file.fileno())
+    return Path(file.name).replace(path)
+
+
+def format_witness(witness: Any) -> bytes:
+    return f'{{"witness":{_native.format_value(witness)}}}'.encode()
+
+
+class JobDirectory:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).absolute()
+        self.python_path = self.path / "python"
+        self.program_path = self.python_path / "program"
+        self.definition_path = self.python_path / "definition"
+        self.result_path = self.path / "result.json"
+
+    def has_job(self) -> bool:
+        return (self.path / "job.json").exists() or (self.path / "slurm").exists()
+
+    def has_float_objective(self) -> bool:
+        return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
+
+    def store_search(self, search: PythonSearch | Solver) -> None:
+        """Write the program and the definition. Raise InputError if the directory holds another search."""
+        if not isinstance(search, (PythonSearch, Solver)):
+            raise TypeError(
+                "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
+                f"Clique, Knapsack or Ising, got {search!r}"
+            )
+        self.path.mkdir(0o700, parents=True, exist_ok=True)
+        if os.geteuid() not in (0, self.path.stat().st_uid):
+            raise InputError(f"job_dir: {self.path} belongs to another user")
+        if self.has_job() and not self.definition_path.exists():
+            raise self.make_mismatch_error("a job without the file python/definition")
+        self.python_path.mkdir(0o700, exist_ok=True)
+        if isinstance(search, Solver):
+            self.store_solver_input(search.format_input())
+            command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / search.program_name))
+        else:
+            kind = search._get_kind()
+            self.store_definition(search, kind)
+            interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
+            command = f'{interpreter} "${{0%/*}}"'
+        script = f'#!/bin/sh\nexport {ENVIRONMENT}\nexec {command} "$@"\n'
+        write_file(self.program_path, os.fsencode(script), 0o700)
+
+    def store_solver_input(self, text: str) -> None:
+        if not self.has_job():
+            write_file(self.definition_path, text.encode())
+        elif self.definition_path.read_bytes() != text.encode():
+            raise self.make_mismatch_error("a job with other input")
+
+    def store_definition(self, search: PythonSearch, kind: str) -> None:
+        """Two pickles of one search differ, so a job keeps its first."""
+        header, definition = make_definition(search, kind)
+        if not self.has_job():
+            write_file(self.definition_path, definition)
+            return
+        stored_definition = self.definition_path.read_bytes()
+        stored_header = split_definition(stored_definition)[0] if stored_definition.startswith(b"{") else None
+        if stored_header is None or (stored_header["kind"], stored_header["digest"]) != (
+            kind,
+            header["digest"],
+        ):
+            raise self.make_mismatch_error("a search with other data or source code")
+        if module_names := list_changed_variables(header, stored_header):
+            raise self.make_mismatch_error(
+                f"a search with other values of the variables of {', '.join(module_names)}"
+            )
+        # In an unfinished job, the nodes compare the modules that they need.
+        if self.result_path.exists() and (changed_files := list_changed_files(stored_header)):
+            raise self.make_mismatch_error(
+                f"a result from other source code in {', '.join(changed_files[:5])}"
+            )
+
+    def make_mismatch_error(self, contents: str) -> InputError:
+        return InputError(
+            f"job_dir: {self.path} holds {contents}. Choose another directory, or open that job "
+            "with `lifeline.Job`"
+        )
+
+    def make_command(self, subcommand: str, *arguments: object) -> list[str]:
+        """The shell also runs the program from a file system that is mounted with `noexec`."""
+        return ["/bin/sh", str(self.program_path), subcommand, *map(str, arguments)]
+
+    def format_options(self, options: dict[str, Any]) -> list[str]:
+        """Turn keyword arguments into options: `time_limit_s=5` into `--time-limit-s=5`."""
+        words = []
+        for name, value in options.items():
+            option = "--" + name.replace("_", "-")
+            if name == "initial_solution" and not isinstance(value, os.PathLike | None):
+                value = write_file(self.python_path / "initial-solution.json", format_witness(value))
+            elif name == "schedule" and isinstance(value, list | tuple):
+                value = write_file(self.python_path / "schedule", "\n".join(value).encode())
+            if name == "sbatch_option" and isinstance(value, list | tuple):
+                words += [f"{option}={element}" for element in value]
+            elif isinstance(value, list | tuple):
+                words.append(f"{option}={','.join(value)}")
+            elif value is not None and value is not False:
+                words.append(option if value is True else f"{option}={value}")
+        return words

@@ -1,0 +1,37 @@
+"""The result and status documents."""
+
+import json
+from typing import Any
+
+from ._values import restore_object
+
+
+class Document(dict[str, Any]):
+    """A dict whose items are also attributes."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in self:
+            raise AttributeError(f"the document has no field {name!r}, only {', '.join(self)}")
+        return self[name]
+
+
+def convert_json_object(members: dict[str, Any]) -> Any:
+    name = next(iter(members), "")
+    return restore_object(name[1:], members[name]) if name.startswith("$") else Document(members)
+
+
+def convert_infinities(fields: dict[str, Any]) -> None:
+    """A branch-and-bound prints an infinite value as a string."""
+    for name in ("optimum", "value", "proven_bound", "gap"):
+        if isinstance(fields.get(name), str):
+            fields[name] = float(fields[name])
+    for part in (fields.get("result"), fields.get("incumbent"), *(fields.get("solutions") or [])):
+        if isinstance(part, dict):
+            convert_infinities(part)
+
+
+def parse_document(text: str | bytes, has_float_objective: bool) -> Document:
+    document: Document = json.loads(text, object_hook=convert_json_object)
+    if has_float_objective:
+        convert_infinities(document)
+    return document

@@ -1,0 +1,134 @@
+"""The functions that start a job."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+from typing import Any
+
+from ._directory import TOOL_PATH, JobDirectory
+from ._documents import Document
+from ._errors import JobError
+from ._foreground import ForegroundCommand
+from ._job import Job, make_exit_error
+from ._searches import PythonSearch
+from ._solvers import Solver
+
+SLURM_OPTION_NAMES = (
+    "max_nodes",
+    "cpus_per_node",
+    "partition",
+    "qos",
+    "account",
+    "time",
+    "sbatch_option",
+    "poll_interval_s",
+)
+SLURM_REJECTION_TIMEOUT_S = 1.0
+START_POLL_INTERVAL_S = 0.05
+
+
+def make_temporary_directory() -> JobDirectory:
+    return JobDirectory(tempfile.mkdtemp(prefix="lifeline-job-"))
+
+
+def run(
+    search: PythonSearch | Solver,
+    *,
+    job_dir: str | os.PathLike[str] | None = None,
+    progress: bool | None = None,
+    **options: Any,
+) -> Document:
+    """Run `search` on this machine, and return the result document. `options` are those of `APP run`.
+
+    After `time_limit_s`, it returns the status document, whose `result` is None. With the same `job_dir`,
+    a later call resumes the job. Ctrl-C suspends it and raises Interrupted. A task's exception is raised.
+    """
+    files = make_temporary_directory() if job_dir is None else JobDirectory(job_dir)
+    is_disposable = job_dir is None
+    try:
+        files.store_search(search)
+        document = Job(files.path)._run_launcher(
+            [*files.format_options(options), str(files.definition_path)], progress
+        )
+    except BaseException:
+        # A suspended job can be resumed, and the task of a failed one can be replayed.
+        is_disposable = is_disposable and not any(files.path.glob("run-*"))
+        raise
+    else:
+        is_disposable = is_disposable and document.state == "finished"
+        return document
+    finally:
+        if is_disposable:
+            shutil.rmtree(files.path, ignore_errors=True)
+
+
+def submit(search: PythonSearch | Solver, *, job_dir: str | os.PathLike[str], **options: Any) -> Job:
+    """Start or resume a job that outlives this process.
+
+    With `max_nodes`, it runs on Slurm, and `options` are those of `lifeline submit` and `APP node`.
+    Otherwise it runs on this machine, and they are those of `APP run`.
+    """
+    files = JobDirectory(job_dir)
+    files.store_search(search)
+    job = Job(files.path)
+    uses_slurm = "max_nodes" in options
+    slurm_options = {name: options.pop(name) for name in SLURM_OPTION_NAMES if uses_slurm and name in options}
+    arguments = [*files.format_options(options), str(files.definition_path)]
+    if uses_slurm:
+        command = [
+            str(TOOL_PATH),
+            "submit",
+            f"--job-dir={files.path}",
+            *files.format_options(slurm_options),
+            "--",
+            str(files.program_path),
+            *arguments,
+        ]
+    else:
+        command = job._make_run_command(arguments)
+    log_offset = job._log_path.stat().st_size if job._log_path.exists() else 0
+    has_result = files.result_path.exists()
+    process = job._start_submitter(command)
+    # Whether a stored result answers this problem is known only from the exit code.
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(None if has_result else SLURM_REJECTION_TIMEOUT_S if uses_slurm else 0)
+    while not uses_slurm and process.poll() is None and not is_running(job):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(START_POLL_INTERVAL_S)
+    if process.returncode is None:
+        threading.Thread(target=process.wait, daemon=True).start()
+    else:
+        job._check_exit_code(process.returncode, job._read_log(log_offset))
+    return job
+
+
+def is_running(job: Job) -> bool:
+    try:
+        return bool(job.get_status(START_POLL_INTERVAL_S * 10).state == "running")
+    except JobError:
+        return False
+
+
+def check(search: PythonSearch | Solver, **options: Any) -> None:
+    """Compare the sequential result with those of runs under crashes, as `APP check` does.
+
+    Raise JobError if they differ, and InputError if the search is too short for a crash.
+    """
+    files = make_temporary_directory()
+    try:
+        files.store_search(search)
+        command = ForegroundCommand(
+            files.make_command("check", *files.format_options(options), files.definition_path), None
+        )
+        exit_code = command.wait_for_exit()
+    finally:
+        shutil.rmtree(files.path, ignore_errors=True)
+    if command.is_interrupted:
+        raise KeyboardInterrupt
+    if exit_code != 0:
+        raise make_exit_error(
+            exit_code, command.diagnostics or "the check has not passed; its output says why"
+        )

@@ -1,0 +1,197 @@
+"""The reducers of results, and the values that the extension module does not convert by itself."""
+
+import collections
+import dataclasses
+import enum
+import numbers
+import operator
+import sys
+import types
+from typing import Any
+
+from ._pickling import find_definition, get_definition_name
+
+# `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
+ORDERED_FORM = 1
+KEY_FORM = 2
+JSON_FORM = 3
+SET_KIND = 2
+DICT_KIND = 3
+
+
+class Minimum:
+    """In a result: the least of all added items. A tuple holds a value with its witness."""
+
+    def __init__(self, item: Any) -> None:
+        self.reduction = ("minimum", item)
+
+
+class Maximum:
+    """In a result: the greatest of all added items."""
+
+    def __init__(self, item: Any) -> None:
+        self.reduction = ("maximum", item)
+
+
+class TopK:
+    """In a result: the sorted list of the `count` greatest, or least, of all added items, with duplicates."""
+
+    def __init__(self, count: int, item: Any, *, least: bool = False) -> None:
+        if operator.index(count) < 1:
+            raise ValueError(f"the count of a TopK must be at least 1, got {count}")
+        self.reduction = ("top", item, operator.index(count), bool(least))
+
+
+def is_numpy_instance(value: Any, type_name: str) -> bool:
+    return "numpy" in sys.modules and isinstance(value, getattr(sys.modules["numpy"], type_name))
+
+
+def reduce_addend(addend: Any) -> tuple[Any, ...]:
+    """Return the name of a reducer and its arguments, or "other" and a built-in replacement."""
+    if isinstance(addend, (Minimum, Maximum, TopK)):
+        return addend.reduction
+    if is_numpy_instance(addend, "generic") and addend.dtype.kind in "biuf":
+        return "other", float(addend) if addend.dtype.kind == "f" else int(addend)
+    if is_plain_array(addend) and addend.dtype.kind in "biuf":
+        if addend.ndim == 0:
+            return "other", addend[()]
+        if addend.dtype.kind == "u" and addend.size > 0 and int(addend.max()) >= 2**63:
+            raise OverflowError(f"an array is summed as int64, which cannot hold {addend.max()}")
+        return "array", addend.astype("float64" if addend.dtype.kind == "f" else "int64", "C", copy=False)
+    raise TypeError(
+        f"cannot add a {type(addend).__name__} to a result; add a real number, an array of those, "
+        "a set, a lifeline.Minimum, Maximum or TopK, or a dict, list or tuple of all these"
+    )
+
+
+def is_plain_array(value: Any) -> bool:
+    """The elements of a masked array do not describe it."""
+    return is_numpy_instance(value, "ndarray") and not hasattr(value, "mask")
+
+
+def has_builtin_elements(array: Any) -> bool:
+    """No Python number holds a `longdouble`."""
+    return array.dtype.kind in "biufcSU" and array.dtype.char not in "gG"
+
+
+def reduce_value(value: Any, form: int) -> tuple[Any, ...]:
+    """Return a tag of restore_object() and its arguments, or None and a built-in replacement.
+
+    Only the tag and the first argument are compared. A "subclass" is compared as its first argument.
+    """
+    if is_plain_array(value) and has_builtin_elements(value):
+        if form == JSON_FORM:
+            return None, value.tolist()
+        return "ndarray", [value.ravel().tolist(), list(value.shape)], value.dtype.str
+    if is_numpy_instance(value, "generic") and has_builtin_elements(value):
+        return None, value.item()
+    if form == ORDERED_FORM and has_own_order(type(value)):
+        raise TypeError(f"nodes cannot call `__lt__` of a {type(value).__name__}; use a tuple or a float")
+    if form == KEY_FORM and isinstance(value, collections.OrderedDict):
+        raise TypeError(
+            "a key cannot contain an OrderedDict, whose equality is not transitive; use its items"
+        )
+    class_name = get_definition_name(type(value))
+    if isinstance(value, enum.Enum) and not isinstance(value, (int, str)):
+        return (None, value.name) if form == JSON_FORM else ("enum", [*class_name, value.value])
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return reduce_dataclass(value, form)
+    if isinstance(value, (complex, numbers.Rational)) and not isinstance(value, int):
+        return reduce_number(value, form)
+    for base, convert in BASE_CONVERTERS.items():
+        if isinstance(value, base):
+            keeps_class = form < KEY_FORM and (isinstance(value, enum.Enum) or hasattr(value, "_make"))
+            return ("subclass", convert(value), *class_name) if keeps_class else (None, convert(value))
+    raise TypeError(
+        f"a key or a result cannot contain a {type(value).__name__}; convert it to numbers, strings, "
+        "bytes, arrays, enums, built-in containers or dataclasses"
+    )
+
+
+def has_own_order(value_type: Any) -> bool:
+    is_generated = dataclasses.is_dataclass(value_type) and value_type.__dataclass_params__.order
+    return isinstance(value_type.__lt__, types.FunctionType) and not (
+        is_generated or issubclass(value_type, dict)
+    )
+
+
+def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
+    fields = dataclasses.fields(instance)
+    if form == JSON_FORM:
+        return None, {field.name: getattr(instance, field.name) for field in fields}
+    compared_values = [getattr(instance, field.name) for field in fields if field.compare]
+    other_values = [getattr(instance, field.name) for field in fields if not field.compare]
+    return "dataclass", [*get_definition_name(type(instance)), *compared_values], other_values
+
+
+def reduce_number(number: Any, form: int) -> tuple[Any, ...]:
+    if isinstance(number, complex):
+        is_real = form in (ORDERED_FORM, KEY_FORM) and number.imag == 0
+        return (None, number.real) if is_real else ("complex", [number.real, number.imag])
+    if number.denominator == 1 and form == KEY_FORM:
+        return None, int(number.numerator)
+    if form == KEY_FORM and abs(number) < 2**53 and float(number) == number:
+        return None, float(number)
+    return "fraction", [int(number.numerator), int(number.denominator)]
+
+
+def freeze_key(key: Any) -> Any:
+    """Return the hashable form of an element of a set or a key of a dict."""
+    if isinstance(key, set):
+        return frozenset(key)
+    return tuple.__new__(type(key), map(freeze_key, key)) if isinstance(key, tuple) else key
+
+
+def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
+    instance = object.__new__(find_definition(*identity[:2]))
+    fields = sorted(dataclasses.fields(instance), key=lambda field: not field.compare)
+    for field, value in zip(fields, identity[2:] + other_values, strict=True):
+        object.__setattr__(instance, field.name, freeze_key(value) if instance.__hash__ else value)
+    return instance
+
+
+def restore_subclass(value: Any, module_name: str, class_name: str) -> Any:
+    subclass = find_definition(module_name, class_name)
+    return subclass._make(value) if isinstance(value, tuple) else subclass(value)
+
+
+def restore_array(elements_and_shape: list[Any], dtype: str | None = None) -> Any:
+    import numpy
+
+    return numpy.array(elements_and_shape[0], dtype).reshape(elements_and_shape[1])
+
+
+def restore_object(tag: str, arguments: list[Any]) -> Any:
+    """Return the value whose JSON form is {"$TAG": arguments}."""
+    return RESTORERS[tag](*arguments)
+
+
+def restore_compound(kind: int, elements: list[Any]) -> Any:
+    if kind in (SET_KIND, DICT_KIND):
+        return restore_object("set" if kind == SET_KIND else "dict", elements)
+    return restore_object(elements[0], elements[1:])
+
+
+BASE_CONVERTERS: dict[type, Any] = {
+    tuple: tuple,
+    dict: dict,
+    bytearray: bytes,
+    str: str.__str__,
+    int: int.__int__,
+}
+
+RESTORERS: dict[str, Any] = {
+    "bytes": bytes.fromhex,
+    "complex": lambda parts: complex(*parts),
+    "dataclass": restore_dataclass,
+    "dict": lambda *entries: {freeze_key(key): value for key, value in entries},
+    "enum": lambda identity: find_definition(*identity[:2])(identity[2]),
+    "float": float,
+    "fraction": lambda terms: find_definition("fractions", "Fraction")(*terms),
+    "int": lambda digits: int(digits, 16),
+    "ndarray": restore_array,
+    "set": lambda *elements: set(map(freeze_key, elements)),
+    "str": lambda digits: bytes.fromhex(digits).decode(),
+    "subclass": restore_subclass,
+    "tuple": lambda *elements: elements,
+}

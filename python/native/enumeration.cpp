@@ -1,0 +1,48 @@
+// `lifeline.Enumeration`.
+#include "tree.hpp"
+
+namespace lifeline::python {
+namespace {
+
+template <Keys KeyKind>
+struct EnumerationTree : Tree<KeyKind> {
+  using Base = Tree<KeyKind>;
+  using State = typename Base::State;
+  using Result = PartialResult;
+
+  static bool make_next_child(State& parent, State& child) { return Base::take_child(parent, child); }
+
+  static void visit(const State& state, Result& result) {
+    result.combine(Base::call_method(methods.visit, state, convert_to_result));
+  }
+
+  static std::optional<Value> get_solution(const State& state) {
+    if (!methods.get_solution) {
+      return std::nullopt;
+    }
+    return Base::call_method(methods.get_solution, state, [](py::handle solution) {
+      return solution.is_none() ? std::nullopt : std::optional(convert_to_value(solution, Form::json));
+    });
+  }
+};
+
+struct EnumerationKind {
+  using Options = NoOptions;
+  using Plain = Enumeration<EnumerationTree<Keys::none>>;
+  using Keyed = Enumeration<EnumerationTree<Keys::unique>>;
+
+  static std::variant<Plain, Keyed> make_search(NoOptions /*options*/) {
+    if (methods.get_key) {
+      return Keyed({});
+    }
+    return Plain({});
+  }
+};
+
+}  // namespace
+
+ProgramPointer make_enumeration_program() {
+  return detail::make_program<PythonProblem<EnumerationKind>>();
+}
+
+}  // namespace lifeline::python

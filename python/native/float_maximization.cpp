@@ -1,0 +1,3 @@
+#include "optimization.hpp"
+
+template lifeline::python::ProgramPointer lifeline::python::make_optimization_program<double, true>();

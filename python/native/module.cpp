@@ -1,0 +1,66 @@
+// The extension module `lifeline._native`.
+#include <pybind11/stl.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "launcher/child_processes.hpp"
+#include "processes/template_server.hpp"
+#include "programs.hpp"
+#include "python_context.hpp"
+
+namespace lifeline::python {
+namespace {
+
+ProgramPointer make_program(const std::string& kind) {
+  const std::map<std::string, ProgramPointer (*)()> factories{
+      {"search", make_search_program},
+      {"rounds", make_rounds_program},
+      {"enumeration", make_enumeration_program},
+      {"decision", make_decision_program},
+      {"minimize-float", make_optimization_program<double, false>},
+      {"maximize-float", make_optimization_program<double, true>},
+      {"minimize-int", make_optimization_program<std::int64_t, false>},
+      {"maximize-int", make_optimization_program<std::int64_t, true>}};
+  return factories.at(kind)();
+}
+
+pid_t fork_interpreter() {
+  PyOS_BeforeFork();
+  const pid_t pid = ::fork();
+  const int fork_error = errno;
+  pid == 0 ? PyOS_AfterFork_Child() : PyOS_AfterFork_Parent();
+  errno = fork_error;
+  return pid;
+}
+
+/// `command` starts this program again. `arguments` begin with the name that messages show.
+int run_program(const std::string& kind, std::vector<std::string> command,
+                const std::vector<std::string>& arguments) {
+  static std::string program_name;
+  program_name = arguments.at(0);
+  program_invocation_name = program_name.data();
+  program_invocation_short_name = const_cast<char*>("lifeline");
+  detail::get_program_command() = std::move(command);
+  const ProgramPointer program = make_program(kind);
+  if (detail::is_template_process()) {
+    detail::serve_template(*program, {.fork_process = fork_interpreter});
+  }
+  std::vector<const char*> words(arguments.size());
+  std::ranges::transform(arguments, words.begin(), [](const std::string& word) { return word.c_str(); });
+  return detail::run_program(program, static_cast<int>(words.size()), words.data());
+}
+
+}  // namespace
+
+}  // namespace lifeline::python
+
+PYBIND11_MODULE(_native, module) {
+  using namespace lifeline::python;
+  module.attr("version") = LIFELINE_VERSION;
+  module.def("run_program", run_program);
+  module.def("format_value",
+             [](py::handle value) { return convert_to_value(value, Form::ordered).report(); });
+  define_context(module);
+  define_objects(module);
+}

@@ -1,0 +1,54 @@
+// The Result of a Python search. The values that tasks add determine its structure.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "lifeline/results.hpp"
+#include "value.hpp"
+
+namespace lifeline::python {
+
+struct PartialResult;
+
+/// A TopK whose count and order are known only at run time.
+struct TopItems {
+  std::uint64_t count = 0;
+  bool keeps_least = false;
+  std::vector<Value> items;
+
+  void combine(TopItems other);
+};
+
+/// A list or a tuple, which is combined by index.
+struct ResultSequence {
+  Compound::Kind kind = Compound::Kind::list;
+  std::vector<PartialResult> elements;
+
+  void combine(ResultSequence other);
+};
+
+/// A NumPy array, which is summed by element.
+struct ArraySum {
+  std::vector<std::int64_t> shape;
+  std::variant<std::vector<std::int64_t>, std::vector<double>> elements;
+
+  void combine(ArraySum other);
+};
+
+struct PartialResult {
+  std::variant<std::monostate, Integer, double, Minimum<Value>, Maximum<Value>, TopItems, std::set<Value>,
+               std::map<Value, PartialResult>, ResultSequence, ArraySum>
+      data;
+
+  /// Throws std::invalid_argument if the structures differ.
+  void combine(PartialResult other);
+
+  /// The identity is reported as 0.
+  [[nodiscard]] Value report() const;
+
+  void encode(Encoder& encoder) const;
+  void decode(Decoder& decoder);
+};
+
+}  // namespace lifeline::python

@@ -1,0 +1,65 @@
+// Calls the user's search. Only the main thread of a process does that, and it never releases the GIL.
+#pragma once
+
+#include <array>
+
+#include "conversion.hpp"
+
+namespace lifeline::python {
+
+/// Throws a std::runtime_error with the traceback of `error`, unless the task was rolled back.
+[[noreturn]] void throw_user_error(const py::error_already_set& error);
+
+/// Makes the running user code end with `error`, even if it catches the Python exception that it gets.
+void set_task_error(std::exception_ptr error);
+
+/// Throws the exception of set_task_error(), if there is one.
+void check_task_error();
+
+/// Returns `function()`, and turns a Python exception into one that can fail the job.
+auto run_user_code(const auto& function) {
+  try {
+    return function();
+  } catch (const py::error_already_set& error) {
+    throw_user_error(error);
+  } catch (const py::builtin_exception& error) {
+    error.set_error();
+    throw_user_error(py::error_already_set());
+  }
+}
+
+/// Unlike the call operator of pybind11, this builds no tuple.
+template <typename... Arguments>
+py::object call_function(py::handle function, const Arguments&... arguments) {
+  std::array<PyObject*, sizeof...(arguments) + 1> pointers{nullptr, arguments.ptr()...};
+  return take_reference(PyObject_Vectorcall(function.ptr(), pointers.data() + 1,
+                                            sizeof...(arguments) | PY_VECTORCALL_ARGUMENTS_OFFSET, nullptr));
+}
+
+/// A task, a state or a round. It is pickled only when it leaves its worker.
+struct PythonValue {
+  py::object object;
+
+  void encode(Encoder& encoder) const;
+  void decode(Decoder& decoder);
+
+  /// Returns its `repr`, for the description of a failed task.
+  [[nodiscard]] std::string report() const;
+};
+
+/// The callables that `_loading.load_search` returns. An optional method that the search lacks is null.
+struct Methods {
+  py::handle make_root, execute, get_priority, set_up, set_up_next_round, report;
+  py::handle make_children, get_key, get_cost, visit, get_solution, is_solution, get_witness;
+  py::handle get_value, get_bound, get_proven_bound, find_initial_solution, evaluate_witness;
+  bool preserves_spawn_order = false;
+  bool takes_threshold = false;
+};
+
+/// A process runs one search, whose methods load_methods() stores here.
+inline Methods methods;
+
+/// Throws InputError if this machine cannot load `definition`, or has other source code.
+void load_methods(const std::string& definition);
+
+}  // namespace lifeline::python

@@ -1,0 +1,120 @@
+"""Exceptions and crashes of user code, and invalid calls."""
+
+import ctypes
+import subprocess
+import threading
+import traceback
+
+import pytest
+
+import lifeline
+from support import Calls, Leaves
+
+
+class LockError(Exception):
+    def __init__(self):
+        super().__init__("it holds a lock")
+        self.lock = threading.Lock()
+
+
+class PairError(Exception):
+    """It can be pickled, and not unpickled."""
+
+    def __init__(self, first, second):
+        super().__init__(f"{first} and {second}")
+
+
+def raise_in_helper(make_exception):
+    raise make_exception()
+
+
+def format_exception(error):
+    return "".join(traceback.format_exception(error))
+
+
+def test_exception_keeps_its_type_arguments_and_traceback(tmp_path):
+    with pytest.raises(KeyError) as error:
+        lifeline.run(
+            Calls(lambda _, context: raise_in_helper(lambda: KeyError("key", 3))),
+            nodes=2,
+            workers=1,
+            job_dir=tmp_path / "job",
+        )
+    assert error.value.args == ("key", 3)
+    assert "in raise_in_helper\n    raise make_exception()" in format_exception(error.value)
+    replay = subprocess.run(
+        [tmp_path / "job/python/program", "replay", "--job-dir", tmp_path / "job"],
+        capture_output=True,
+        text=True,
+    )
+    assert replay.returncode != 0 and "KeyError: ('key', 3)" in replay.stderr
+
+
+@pytest.mark.parametrize(
+    ("make_exception", "last_line"),
+    [
+        (LockError, "LockError: it holds a lock"),
+        (lambda: PairError(1, 2), "PairError: 1 and 2"),
+        (lambda: SystemExit(0), "SystemExit: 0"),
+    ],
+)
+def test_exception_that_cannot_be_raised_again_becomes_a_task_error(make_exception, last_line):
+    with pytest.raises(lifeline.TaskError, match=f"(?s)in raise_in_helper.*{last_line}"):
+        lifeline.run(Calls(lambda _, context: raise_in_helper(make_exception)), workers=1)
+
+
+@pytest.mark.parametrize("name", ["make_root", "set_up", "set_up_next_round", "report", "make_worker"])
+def test_exception_of_any_method_reaches_the_caller(name):
+    members = {name: lambda self, *arguments: 1 / 0}
+    with pytest.raises(ZeroDivisionError):
+        lifeline.run(type("Failing", (Leaves,), members)(2), workers=1)
+
+
+def test_task_that_keeps_crashing_is_named():
+    class Crashing(Leaves):
+        def execute(self, task, context):
+            context.spawn(("poison", 7)) if task == 0 else ctypes.string_at(0)
+
+    with pytest.raises(lifeline.JobError, match=r"(?s)SIGSEGV.*\('poison', 7\)"):
+        lifeline.run(Crashing(1), workers=1)
+
+
+def test_task_that_cannot_be_pickled_fails_the_job():
+    with pytest.raises(TypeError, match="cannot pickle"):
+        lifeline.run(Calls(lambda _, context: context.spawn_unique(1, threading.Lock())), workers=1)
+
+
+def test_value_that_execute_returns_is_not_ignored():
+    class Returning(Leaves):
+        def execute(self, task, context):
+            return 1
+
+    with pytest.raises(TypeError, match="context.add"):
+        lifeline.run(Returning(1), workers=1)
+
+
+def test_caught_error_of_add_still_fails_the_job():
+    def add_mismatch(_, context):
+        context.add({"a": 1, "b": 1})
+        try:
+            context.add({"a": 1, "b": {2}})
+        except ValueError:
+            pass
+
+    with pytest.raises(lifeline.JobError, match="cannot combine"):
+        lifeline.run(Calls(add_mismatch), workers=1)
+
+
+@pytest.mark.parametrize(
+    ("search", "options", "error_type", "message"),
+    [
+        (Leaves, {}, TypeError, "expected an instance"),
+        (Leaves(1), {"worker": 2}, lifeline.InputError, "--worker"),
+        (Leaves(1), {"nodes": 0}, lifeline.InputError, "--nodes"),
+        (Leaves(threading.Lock()), {}, TypeError, "pickle"),
+    ],
+)
+def test_invalid_call_names_its_cause_and_leaves_no_directory(search, options, error_type, message, tmp_path):
+    with pytest.raises(error_type, match=message):
+        lifeline.run(search, **options)
+    assert list(tmp_path.iterdir()) == []

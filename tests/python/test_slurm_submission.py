@@ -1,0 +1,66 @@
+"""`lifeline.submit` against a real Slurm."""
+
+import json
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from processes import BIN_DIRECTORY, wait_until
+from slurm import RACKS, Slurm, skip_without_slurm
+from support import get_throttle_path
+
+SCRIPT = f"""
+import sys
+sys.path.insert(0, {str(Path(__file__).parent)!r})
+sys.path.insert(0, {str(Path(__file__).parents[1] / "cluster")!r})
+import lifeline, support
+job = lifeline.submit(support.Leaves(15), job_dir=sys.argv[1], max_nodes=6, cpus_per_node=1,
+                      partition=sys.argv[2], poll_interval_s=0.2, leave_timeout_ms=9000)
+print(job.wait().result)
+"""
+
+
+@pytest.fixture(name="slurm")
+def start_slurm():
+    skip_without_slurm()
+    cluster = Cluster(
+        Path(tempfile.mkdtemp(prefix="lifeline-test-", dir="/tmp"))
+    )  # A socket's path is short.
+    try:
+        slurm = Slurm(cluster)
+        slurm.wait_for_nodes()
+        yield slurm
+        slurm.stop_daemons()
+    finally:
+        cluster.kill_processes()
+        shutil.rmtree(cluster.directory)
+
+
+def test_result_is_exact_after_the_preemption_of_a_rack(slurm, tmp_path):
+    def has_busy_nodes(node_count):
+        assert caller.is_running(), caller.read_stderr()
+        if not (tmp_path / "job/run-1/contacts.json").exists():
+            return False
+        status = slurm.run_command(
+            BIN_DIRECTORY / "lifeline", "status", "--json", "--job-dir", tmp_path / "job"
+        )
+        return [node["task_count"] > 0 for node in json.loads(status)["nodes"]] == [True] * node_count
+
+    get_throttle_path().touch()
+    caller = slurm.start_process(sys.executable, "-c", SCRIPT, tmp_path / "job", "preemptible")
+    wait_until(lambda: has_busy_nodes(6), "six busy nodes")
+    slurm.start_rigid_job(next(iter(RACKS.values())))
+    wait_until(lambda: has_busy_nodes(3), "the preemption")
+    get_throttle_path().unlink()
+    caller.assert_exit_code(0)
+    assert caller.read_stdout() == f"{2**15}\n"
+
+
+def test_rejected_submission_raises_with_the_message_of_slurm(slurm, tmp_path):
+    caller = slurm.start_process(sys.executable, "-c", SCRIPT, tmp_path / "job", "absent")
+    caller.assert_exit_code(1)
+    assert "JobError" in caller.read_stderr() and "invalid partition" in caller.read_stderr().lower()
