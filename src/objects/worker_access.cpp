@@ -13,9 +13,6 @@ namespace {
 
 bool has_constants = false;  // NOLINT(*-avoid-non-const-global-variables): set during static initialization.
 
-/// Bounds the time that large tasks with many updates spend on their own hashes, in each publication.
-constexpr std::size_t max_hashed_byte_count = std::size_t{256} << 10U;
-
 /// Whether a task's `call` stores a value by which other tasks may prune.
 bool stores_bound(const Call& call) {
   if (call.opcode == Opcode::create) {

@@ -13,6 +13,9 @@
 
 namespace lifeline::detail {
 
+/// Bounds the time that large tasks with many updates spend on their own hashes, in each publication.
+inline constexpr std::size_t max_hashed_byte_count = std::size_t{256} << 10U;
+
 /// Connects one worker to its process's gateway.
 class WorkerAccess : public ObjectAccess {
  public:

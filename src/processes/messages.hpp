@@ -173,6 +173,7 @@ struct StartCall {
   std::uint32_t home_node_id = 0;
   std::uint64_t set_up_step = 0;
   Bytes argument;
+  Bytes running_task;  ///< If the node needs it for an UpdateOrigin.
 };
 
 struct AwaitCall {

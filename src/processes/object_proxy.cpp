@@ -48,6 +48,7 @@ void ObjectProxy::start_call(StartCall request) {
   call->home_node_id = request.home_node_id;
   call->set_up_step = request.set_up_step;
   call->argument = std::move(request.argument);
+  running_task_ = std::move(request.running_task);
   has_changed_objects_ |= !request.is_read_only;
   try {
     access_->start_call(call, request.is_set_up);

@@ -25,6 +25,9 @@ class ObjectProxy {
   /// Whether the process may have changed an object since the last call.
   bool take_change_flag() { return std::exchange(has_changed_objects_, false); }
 
+  /// While a request is served: that task's encoding, if the process has sent it.
+  [[nodiscard]] const Bytes& get_running_task() const { return running_task_; }
+
   /// Waits for the calls of a process that has ended, because their callbacks use the service.
   void finish_calls();
 
@@ -43,6 +46,7 @@ class ObjectProxy {
   std::map<ObjectAddress, std::size_t> cell_indices_;  ///< By the address without its home.
   std::size_t next_cell_index_ = 0;
   std::map<std::uint64_t, CallPointer> pending_calls_;  ///< By call id.
+  Bytes running_task_;
   bool has_changed_objects_ = false;
 };
 

@@ -62,6 +62,7 @@ class ProxyBag final : public WorkerBag {
   [[nodiscard]] std::size_t get_key_record_size() const override { return status_.key_record_size; }
 
   [[nodiscard]] TaskDescription describe_running_task() const override { return failed_task_; }
+  [[nodiscard]] Bytes encode_running_task() const override { return objects_.get_running_task(); }
   [[nodiscard]] std::string describe_next_task() const override {
     return get_reply<Bytes>(process_->send_request(DescribeNextTask{}));
   }

@@ -17,6 +17,7 @@ void RemoteAccess::begin_phase(const Phase& phase) {
   get_gateway().begin_generation(phase.index);  // It drops the constants that are no longer used.
   WorkerAccess::begin_phase(phase);
   loaded_cells_.clear();
+  sent_task_byte_count_ = 0;
 }
 
 void RemoteAccess::start_call(const CallPointer& call, bool is_set_up) {
@@ -33,10 +34,27 @@ void RemoteAccess::start_call(const CallPointer& call, bool is_set_up) {
                                         .is_set_up = is_set_up,
                                         .home_node_id = call->home_node_id,
                                         .set_up_step = call->set_up_step,
-                                        .argument = call->argument});
+                                        .argument = call->argument,
+                                        .running_task = is_set_up ? Bytes() : encode_updating_task(*call)});
   } catch (const ChannelClosed&) {
     connection_->exit_normally();
   }
+}
+
+Bytes RemoteAccess::encode_updating_task(const Call& call) {
+  const bool is_listed_update = call.opcode == Opcode::update_min || call.opcode == Opcode::update_max ||
+                                call.opcode >= Opcode::first_user_opcode;
+  if (call.is_read_only || !is_listed_update || sent_task_byte_count_ >= max_hashed_byte_count) {
+    return {};
+  }
+  Bytes task = encode_running_task();
+  sent_task_byte_count_ += task.size();
+  return task;
+}
+
+Bytes RemoteAccess::take_deferred_updates() {
+  sent_task_byte_count_ = 0;
+  return WorkerAccess::take_deferred_updates();
 }
 
 void RemoteAccess::await_call(const Call& call, bool is_blocking) {

@@ -21,6 +21,7 @@ class WorkerServer {
 
   /// Throws ChannelClosed at the end.
   void serve_requests(std::optional<std::uint64_t> search_fingerprint) {
+    const UserCodeScope scope(origin_);
     while (true) {
       const auto request = connection_->get_channel().receive_message<WorkerRequest>();
       reap_orphans(get_monotonic_time());
@@ -57,6 +58,7 @@ class WorkerServer {
 
   BagReply serve_request(const LoadChunk& request) {
     access_.set_cache_epoch(request.cache_epoch);
+    may_have_result_ |= request.chunk.get_view().starts_with(static_cast<char>(ChunkKind::bag_and_result));
     bag_->load_chunk(request.chunk.get_view());
     return add_status({});
   }
@@ -70,6 +72,7 @@ class WorkerServer {
         .inspection_mutex = &inspection_mutex_,
         .task_signals = request.expected_signal ? &signals_->task_signals : nullptr,
         .execution_number = request.execution_number};
+    may_have_result_ = true;
     origin_.running_bag = bag_.get();
     const std::uint64_t task_count = bag_->process_tasks(condition);
     origin_.running_bag = nullptr;
@@ -95,7 +98,7 @@ class WorkerServer {
         reply.held_bag = bag_->spill_and_encode(reply.released_bags);
         [[fallthrough]];
       case BagOperation::take_output:
-        reply.output = {.result = bag_->take_result(),
+        reply.output = {.result = std::exchange(may_have_result_, false) ? bag_->take_result() : Bytes(),
                         .solutions = bag_->take_solutions(),
                         .key_records = bag_->take_key_records(),
                         .deferred_updates = access_.take_deferred_updates()};
@@ -146,6 +149,7 @@ class WorkerServer {
   RemoteAccess access_;
   Phase phase_;
   std::unique_ptr<WorkerBag> bag_;
+  bool may_have_result_ = false;  ///< Spares the encoding of a large identity.
   TaskOrigin origin_;
   std::mutex inspection_mutex_;  ///< No other thread takes it.
 };

@@ -16,15 +16,19 @@ struct BatchLimits {
   /// While there is demand for chunks, the duration grows between these with each split that fails.
   WorkerClock::duration min_poll_interval;
   WorkerClock::duration max_poll_interval;
-  std::uint64_t
-      growth_factor;  ///< Of the task count, since a few short tasks say little about the next ones.
+  /// Bounds the pause in sharing after a costly publication. A process sends all of a large result.
+  WorkerClock::duration max_share_interval;
+  /// Of the task count, since a few short tasks say little about the next ones.
+  std::uint64_t growth_factor;
 };
 
 inline constexpr BatchLimits thread_batch_limits{std::chrono::microseconds(200), std::chrono::microseconds(1),
-                                                 std::chrono::microseconds(8), 4};
+                                                 std::chrono::microseconds(8), std::chrono::milliseconds(1),
+                                                 4};
 /// Each batch of a worker process costs a round trip (journal/worker-processes.md).
 inline constexpr BatchLimits process_batch_limits{std::chrono::milliseconds(4), std::chrono::microseconds(50),
-                                                  std::chrono::milliseconds(1), 32};
+                                                  std::chrono::milliseconds(1),
+                                                  std::chrono::milliseconds(250), 32};
 
 /// Decides, from measured durations, how many tasks a worker runs between two looks at the clock and how
 /// often it publishes. journal/worker-pool.md has the measurements behind the constants.
@@ -111,7 +115,8 @@ class WorkerPacing {
     // The lower of two costs ignores a preemption or a wake-up that happened to fall into one publication.
     typical_cost_ = std::min(cost, previous_cost_);
     previous_cost_ = cost;
-    next_share_time_ = now + std::max(std::min(4 * typical_cost_, max_share_interval), large_result_cost);
+    next_share_time_ =
+        now + std::max(std::min(4 * typical_cost_, limits_.max_share_interval), large_result_cost);
     next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost_);
     poll_interval_ = limits_.min_poll_interval;
   }
@@ -137,7 +142,6 @@ class WorkerPacing {
   }
 
  private:
-  static constexpr Duration max_share_interval = std::chrono::milliseconds(1);
   static constexpr Duration long_task_duration = std::chrono::milliseconds(5);
   static constexpr Duration max_isolation_credit = std::chrono::milliseconds(50);
   static constexpr Duration min_publication_interval = std::chrono::milliseconds(50);

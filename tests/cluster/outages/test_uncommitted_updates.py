@@ -4,6 +4,8 @@ import signal
 
 import pytest
 
+from worker_processes import kill_process, list_pids_named
+
 
 def pause_task_after_update(gated_job, initial_limit=1000):
     """Return the nodes of a job whose task has run `update_min(2)` on `limit/1`, and waits for `pause`."""
@@ -45,6 +47,21 @@ def test_write_waits_for_the_repeated_task(cluster, gated_job, run_count, initia
     gated_job.run_steps(4)
     gated_job.finish_job()
     assert cluster.read_result()["statistics"]["run_count"] == run_count
+
+
+def test_write_waits_for_the_task_of_a_lost_worker_process(cluster, gated_job, monkeypatch):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    pause_task_after_update(gated_job)
+    client = gated_job.client
+    client.send_request("write", "limit/1", value=100)
+    assert client.run_operation("read", "gate") == 3
+    for pid in list_pids_named(find_task_node(cluster), "lifeline-worker"):
+        kill_process(pid)
+    client.send_request("write", "pause", value=0)
+    assert all(client.read_reply()["ok"] for _ in range(2))
+    gated_job.expected_values["limit/1"] = 100
+    gated_job.run_steps(4)
+    gated_job.finish_job()
 
 
 def test_write_fails_without_effect_at_the_timeout(cluster, gated_job, start_client):
