@@ -35,5 +35,31 @@ trip above the peer's minimum, so a long latency does not shrink the window. Tha
 | Partitions on other backups than their node's task shard | 23.1 s, but 8,600 drops instead of 500, and five of six leavers missed their notice |
 | The same, with 12 chunks in advance instead of 68 | 26.7 s, and two of six leavers missed their notice |
 
-**Open.** Leavers still miss their notice at the peak of this run. The task shards move last: one had grown to 10 MB, probably because
-checkpoints wait for their records. The view shows such a shard as empty below 8 MiB, so R52 and R53 do not treat its copy as large.
+## Leavers
+
+With 32 nodes on those links, 8 got their notice at the peak. Single runs on a loaded host:
+
+| Change | Exits |
+|---|---|
+| Keys yield to the senders of large copies | One missed the notice; the others took 8.4 to 9.5 s. |
+| All keys, insertions and releases pause for any leaver's copy | Two missed it; 7.6 to 9.3 s. Log entries of 1.3 s were already queued, and task shards of up to 10 MB showed as empty. |
+| They pause only while a shard has fewer than two staying replicas. Uncommitted insertions are bounded, task shards show their size from 1 MiB, and R52's exit needs no large copy (chosen; not measured apart) | None missed it; all took 9.5 s. |
+
+A pause for third copies is a loss: with 10 of 20 nodes leaving at 50 MB/s, it lasted 7.5 s, and the ordered copies left most links idle.
+
+**Open.** Task shards of 5 MB on links of 2 MB/s (**simulated**): when five of 16 nodes left, one shard had no staying replica, and its copy missed the notice in three of three seeds. Its receiver was also
+draining two retiring shards, which does not yield.
+
+## A hot spot with a full queue
+
+Five of 72 nodes got 40% of that link. They were evicted 16 times for broken links. `ss` showed connections to them with a backoff of 3 or 4, and 80% retransmitted bytes: small packets kept the
+queue too full for a segment of 60 kB. Each row adds to the previous ones, and ran once on a loaded host.
+
+| Change | Evictions | Seconds |
+|---|---|---|
+| None | 16 | 96 |
+| Pacing that shrinks only without a queue, by bytes, and with smaller bursts | 18 | 94 |
+| The confirmation uses the witnesses' round trips, which do not expire in between | 11 | 104 |
+| An acknowledgement that comes with data no longer hides a stalled connection, so it is dialed again | 0 | Unfinished at 100 |
+
+I expected the pacing to be the cure. It lowered the drops of one such link from about 110 to 70 per second, and no more: most packets are receipts and acknowledgements.
