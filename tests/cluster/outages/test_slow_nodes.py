@@ -56,7 +56,9 @@ def test_cluster_that_is_stopped_as_a_whole_loses_nobody(cluster, search):
 @pytest.mark.parametrize("node_count", [1, 4])
 def test_joiner_behind_a_slow_link_leaves(cluster, network, node_count):
     cluster.program = "shared-state-search"
-    network.search.get_arguments = lambda: ["--value-size", 10_000, "--sleep-us", 10_000]
+    # Distinct keys keep the link loaded. A repeated one is cached.
+    arguments = ["--value-size", 10_000, "--sleep-us", 10_000, "--key-count", 10**9]
+    network.search.get_arguments = lambda: arguments
     nodes = network.start_job(node_count)
     network.namespaces.set_link_rate(len(nodes) + 1, megabits_per_second=10)
     joiner = network.start_node()
