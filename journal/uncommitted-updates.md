@@ -50,6 +50,20 @@ Records need no list, with or without a local filter of proposals: a client can 
 **A fault of the first version.** The comparison always opened a scope for user code, which throws on the network thread, and caught that exception as the user's. So the network thread refused every
 update of a client, and a full list ended all replicas. The simulator marks no network thread; a unit test now does.
 
+## Cost
+
+Tasks call `update_min` without effect, and the job has no client. The figures are the CPU seconds of three nodes with two workers, in three alternating runs on a host with a load average near 200.
+
+| Tasks | Without a list for such updates | With it |
+|---|---|---|
+| 20,000 of 200 µs, each with one blocking call on one register | 6.8 to 7.0 | 7.1 to 7.3 |
+| The same on 20,000 registers | 7.0 to 7.6 | 7.4 to 8.2 |
+| 3,000 that only make 256 asynchronous calls on one register | 4.0 to 4.3 | 7.8 to 8.1 |
+| 2,000 of those on 100,000 registers | 5.2 to 5.5 | 14.9 to 16.0 |
+
+While the list and the summaries were one stored object, the third row took 14.1 to 14.3 s against 4.9 to 5.3. The last row has no single hot spot: each call adds a hidden object and a deferred
+confirmation on three replicas. Tracking only after the first client has appeared would be free, but that client would then have to wait for every running task, and after any earlier crash for the end of the round.
+
 ## Starvation by large results
 
 An update with a large result is refused while a shard keeps 32 MiB of results, and its client polls. Busy clients freed and took that memory in one
