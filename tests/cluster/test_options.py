@@ -68,13 +68,17 @@ def test_options_of_run(cluster):
         options += f" --schedule schedule --process-log processes {RUNTIME_OPTIONS} {PROBLEM}"
         port = reservation.getsockname()[1]
         lines = [f"--listen 127.0.0.2:{port} {options}", f"--base-port {port} {options}"]
+        lines.insert(0, f"--interface lo --quiet --nodes 1 --workers 1 {PROBLEM}")
         assert_leaf_count(run_command_lines(cluster, PROGRAM, "run", *lines))
 
 
 def test_options_of_node(cluster):
     line = f"--listen 127.0.0.2:0 --default-problem --quiet {RUNTIME_OPTIONS} {PROBLEM}"
-    assert_options_covered(cluster, PROGRAM, "node", line, "--seed")  # The next test joins by a seed.
-    cluster.run_process(PROGRAM, "node", *line.split()).assert_exit_code(0)
+    interface_line = f"--interface lo --job-dir second --workers 1 {PROBLEM}"
+    # The next test joins by a seed.
+    assert_options_covered(cluster, PROGRAM, "node", line, interface_line, "--seed")
+    for options in (line, interface_line):
+        cluster.run_process(PROGRAM, "node", *options.split()).assert_exit_code(0)
     assert cluster.read_result()["result"]["leaf_count"] == 100
 
 
