@@ -62,4 +62,5 @@ queue too full for a segment of 60 kB. Each row adds to the previous ones, and r
 | The confirmation uses the witnesses' round trips, which do not expire in between | 11 | 104 |
 | An acknowledgement that comes with data no longer hides a stalled connection, so it is dialed again | 0 | Unfinished at 100 |
 
-I expected the pacing to be the cure. It lowered the drops of one such link from about 110 to 70 per second, and no more: most packets are receipts and acknowledgements.
+I expected the pacing to be the cure, and it was a regression: commit 74871ec has it. Scheduling delays doubled an interval, and it rarely shrank again. On 25 machines a closure took 23.3 s instead of 8.3, and
+on 200 it did not finish in 55 s instead of 25. With 24 nodes on links of 50 MB/s, simultaneous runs on one host took 11.5 s before it, 17.9 s with it, and 10.9 s after its removal.

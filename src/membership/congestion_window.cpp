@@ -14,8 +14,6 @@ constexpr Duration min_timeout = std::chrono::milliseconds(60);
 /// Lost bursts occupy the window until their timeout, also after an outage has inflated the round trips.
 constexpr Duration max_timeout = std::chrono::milliseconds(400);
 constexpr Duration target_delay = std::chrono::milliseconds(40);
-/// The time of a burst at 0.8 MB/s.
-constexpr Duration max_interval_per_sender = std::chrono::milliseconds(160);
 
 }  // namespace
 
@@ -41,16 +39,12 @@ void CongestionWindow::add_sample(const Sample& sample) {
 
 Duration CongestionWindow::adapt_pacing_interval(Duration interval, const Sample& sample,
                                                  std::size_t sender_count) const {
-  const Duration excess_delay = sample.round_trip - sample.min_round_trip - mean_round_trip_;
-  if (excess_delay > 2 * target_delay) {
-    return std::clamp(std::max(2 * interval, excess_delay / 4), target_delay,
-                      max_interval_per_sender * static_cast<Duration::rep>(sender_count));
+  if (const Duration delay = sample.round_trip - sample.min_round_trip;
+      delay > (2 * target_delay) + mean_round_trip_) {
+    return std::clamp(std::max(2 * interval, delay / 4), target_delay,
+                      target_delay * static_cast<Duration::rep>(sender_count));
   }
-  // If every sample without a loss halved the interval, it would settle where half of the bursts are lost.
-  if (excess_delay > target_delay / 4) {
-    return interval;
-  }
-  return interval > target_delay ? interval * 3 / 4 : Duration{};
+  return interval > target_delay ? interval / 2 : Duration{};
 }
 
 Duration CongestionWindow::get_timeout() const {

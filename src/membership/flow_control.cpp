@@ -226,10 +226,7 @@ void FlowControl::send_bursts() {
 
 void FlowControl::send_burst(Link& link) {
   std::size_t byte_count = 0;
-  // The queue of a hot spot holds few whole bursts.
-  const bool is_paced = link.pacing_interval > Duration{} && link.replication_count == 0;
-  const std::size_t max_byte_count = is_paced ? burst_bytes / 4 : burst_bytes;
-  for (; !link.queue.empty() && byte_count < max_byte_count; link.queue.pop_front()) {
+  for (; !link.queue.empty() && byte_count < burst_bytes; link.queue.pop_front()) {
     QueuedMessage& queued = link.queue.front();
     byte_count += queued.message.get_size();
     link.replication_count -= is_key_message(queued.message.header.type) ? 0 : 1;
@@ -326,9 +323,7 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost) {
       std::min(now - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
   link.pacing_interval =
       window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
-  link.pacing_end_time =
-      now + (link.pacing_interval * static_cast<Duration::rep>(std::min(cost, burst_bytes)) /
-             static_cast<Duration::rep>(burst_bytes));
+  link.pacing_end_time = now + link.pacing_interval;
   link.min_round_trip = std::min(link.min_round_trip, sample.round_trip);
   window_.add_sample(sample);
 }
@@ -397,7 +392,7 @@ void FlowControl::probe_link(Link& link) {
   const Duration max_interval = settings.get_retry_interval() *
                                 std::clamp<Duration::rep>(std::ssize(context_.get_view().members) / 8, 1, 8);
   if (now - previous_time >=
-      std::min(2 * link.pacing_interval, max_interval) +
+      (2 * link.pacing_interval) +
           std::clamp(previous_time - start_time, settings.get_retry_interval(), max_interval)) {
     context_.trace_branch("link_probed");
     link.probe_time = now;
