@@ -255,6 +255,12 @@ TEST_P(LastCopy, R55AnyOfTheReplicasThatFallSilentInTurnRevivesTheShard) {
       start_run_with_clients(7, 10s);
       const ShardId shard = select_shard(ShardKind::objects);
       ProcessList replicas = get_processes(get_config(shard).replicas);
+      // Without this, R282 would replace the first replica before the last one falls silent.
+      const Time last_pause_time = get_cluster().get_time() + (2 * gap);
+      get_cluster().get_network().add_interceptor([this, last_pause_time](Packet& packet) {
+        packet.is_dropped |=
+            packet.get_type() == MessageType::copy_piece && get_cluster().get_time() <= last_pause_time;
+      });
       for (Process* replica : replicas) {
         get_faults().pause_processes({replica}, 6s);
         get_cluster().run_for(gap);
