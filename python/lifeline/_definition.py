@@ -19,7 +19,7 @@ class Header(TypedDict):
     digest: str  # Of the search, with the code that is pickled by value.
     path: list[str]  # The caller's `sys.path`.
     modules: dict[str, tuple[str, str]]  # The file and its hash, by the name of the module.
-    variables: dict[str, str]  # The digest of the variables, by the name of the module.
+    variables: dict[str, str]  # The digest of each variable of a module, by its full name.
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
 
 
@@ -74,7 +74,11 @@ def make_definition(search: object, kind: str) -> tuple[Header, bytes]:
         digest=compute_digest(search),
         path=[os.path.abspath(entry) for entry in sys.path],
         modules=modules,
-        variables={name: compute_digest(values) for name, values in variables.items()},
+        variables={
+            ".".join(filter(None, (module_name, *key))): compute_digest(value)
+            for module_name, values in variables.items()
+            for key, value in values.items()
+        },
         cells=collect_cells(definitions),
     )
     pickled_variables = {name: pickle.dumps(values) for name, values in variables.items()}
@@ -87,7 +91,6 @@ def split_definition(definition: bytes) -> tuple[Header, bytes]:
 
 
 def list_changed_variables(header: Header, stored_header: Header) -> list[str]:
-    """Return the names of their modules."""
     return [
         name
         for name, digest in header["variables"].items()

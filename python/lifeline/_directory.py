@@ -95,9 +95,10 @@ class JobDirectory:
             header["digest"],
         ):
             raise self.make_mismatch_error("a search with other data or source code")
-        if module_names := list_changed_variables(header, stored_header):
+        if names := list_changed_variables(header, stored_header):
             raise self.make_mismatch_error(
-                f"a search with other values of the variables of {', '.join(module_names)}"
+                f"a search with another value of {', '.join(names[:5])}. A variable that is no input of the "
+                "search, such as a start time, needs a name that begins with an underscore"
             )
         # In an unfinished job, the nodes compare the modules that they need.
         if self.result_path.exists() and (changed_files := list_changed_files(stored_header)):

@@ -4,6 +4,7 @@ Launchers, nodes and template processes all run this file. DIRECTORY is `python/
 """
 
 import importlib.machinery
+import importlib.util
 import os
 import signal
 import sys
@@ -14,8 +15,7 @@ def load_native_module(package_directory: str) -> Any:
     """Only a process that loads the search needs the rest of the package, whose import takes 40 ms."""
     spec = importlib.machinery.PathFinder.find_spec("lifeline._native", [package_directory])
     assert spec is not None and spec.loader is not None
-    module = spec.loader.create_module(spec)
-    assert module is not None
+    module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
     return sys.modules.setdefault(spec.name, module)
 

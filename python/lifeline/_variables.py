@@ -16,6 +16,9 @@ SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
 # The value by the name of its class, or "" for the module, and by its own name.
 Variables = dict[tuple[str, str], Any]
 
+# By id: the objects that have the caller's contents. Another variable that shares one must not change it.
+assigned_values: dict[int, Any] = {}
+
 
 def is_plain_data(value: Any, depth: int = 0) -> bool:
     if type(value) in (tuple, list, set, frozenset, dict):
@@ -50,12 +53,39 @@ def collect_local_variables(module_paths: Iterable[tuple[str, str]]) -> dict[str
     }
 
 
+def update_value(own_value: Any, value: Any) -> Any:
+    """Return `value`, or `own_value` with its contents, since a default argument may refer to that."""
+    if type(own_value) is not type(value) or id(own_value) in assigned_values:
+        return value
+    if type(value) is dict:
+        entries = {key: update_value(own_value.get(key), element) for key, element in value.items()}
+        own_value.clear()
+        own_value.update(entries)
+    elif type(value) is set:
+        own_value.clear()
+        own_value.update(value)
+    elif type(value) is list:
+        own_value[:] = value
+    elif (
+        is_numpy_instance(value, "ndarray")
+        and own_value.flags.writeable
+        and (own_value.shape, own_value.dtype) == (value.shape, value.dtype)
+    ):
+        own_value[...] = value
+    else:
+        return value
+    assigned_values[id(own_value)] = own_value
+    return own_value
+
+
 def assign_variables(module: types.ModuleType, pickled_variables: bytes) -> None:
-    """An unchanged value keeps its object, to which other objects of the module may refer."""
     own_variables = collect_variables(module)
-    for (class_name, name), value in pickle.loads(pickled_variables).items():
+    variables = pickle.loads(pickled_variables)
+    for key, own_value in own_variables.items():
+        if key in variables and compute_digest(own_value) == compute_digest(variables[key]):
+            assigned_values[id(own_value)] = own_value
+            del variables[key]
+    for (class_name, name), value in variables.items():
         owner = getattr(module, class_name, None) if class_name else module
-        key = class_name, name
-        is_unchanged = key in own_variables and compute_digest(own_variables[key]) == compute_digest(value)
-        if owner is not None and not is_unchanged:
-            setattr(owner, name, value)
+        if owner is not None:
+            setattr(owner, name, update_value(own_variables.get((class_name, name)), value))

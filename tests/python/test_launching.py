@@ -149,8 +149,21 @@ def test_nodes_get_the_variables_that_the_caller_has_changed_in_its_modules(tmp_
     for _ in range(2):
         assert lifeline.run(Calls(add_parameters), workers=1, job_dir=tmp_path / "job").result == [7, 8, 9, 0]
     parameters.SCALE = 6
-    with pytest.raises(lifeline.InputError, match="variables of parameters"):
+    with pytest.raises(lifeline.InputError, match="value of parameters.SCALE"):
         lifeline.run(Calls(add_parameters), workers=1, job_dir=tmp_path / "job")
+
+
+def test_changed_container_reaches_default_arguments_and_spares_its_other_names(tmp_path, monkeypatch):
+    (tmp_path / "settings.py").write_text(
+        "import numpy\nOPTIONS = {'scale': 1, 'weights': numpy.ones(1)}\nSIZES = DEFAULT_SIZES = [1]\n"
+        "def list_values(options=OPTIONS, weights=OPTIONS['weights']):\n"
+        "    return [options['scale'], weights[0], SIZES, DEFAULT_SIZES]\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    settings = __import__("settings")
+    settings.OPTIONS["scale"], settings.OPTIONS["weights"][0], settings.SIZES = 7, 8, [9]
+    search = Calls(lambda _, context: context.add(settings.list_values()))
+    assert lifeline.run(search, workers=1).result == settings.list_values() == [7, 8, [9], [1]]
 
 
 def test_threads_run_jobs_at_once_and_leave_no_directory(tmp_path):
