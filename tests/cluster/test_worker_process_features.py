@@ -39,7 +39,9 @@ def read_started_pids(log_path):
 
 
 def test_best_first_search_loses_no_queued_task(cluster):
-    document = run_under_kills(cluster, "frontier-search", 15, "--task-us", 200, "--order", "best-first")
+    """With these bounds, a worker often holds several chunks."""
+    options = ["--task-us", 200, "--order", "best-first", "--random-bounds"]
+    document = run_under_kills(cluster, "frontier-search", 15, *options)
     assert (document["result"]["optimum"], document["statistics"]["task_count"]) == (15, 2**16 - 1)
 
 

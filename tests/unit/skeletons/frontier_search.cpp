@@ -30,6 +30,7 @@ struct FrontierSearch {
   std::uint32_t task_duration_us = 0;
   bool has_equal_bounds = false;
   bool prunes = false;
+  bool has_random_bounds = false;
   lifeline::BranchAndBoundOptions<Value> options;
 
   void declare_arguments(lifeline::Arguments& arguments) {
@@ -39,6 +40,7 @@ struct FrontierSearch {
     arguments.add("--task-us", "The duration of a task", task_duration_us);
     arguments.add_flag("--equal-bounds", "Every state has the bound of the root", has_equal_bounds);
     arguments.add_flag("--prune", "Every state has the optimum as its bound", prunes);
+    arguments.add_flag("--random-bounds", "Each step raises the bound by a random amount", has_random_bounds);
     options.declare_arguments(arguments);
   }
 
@@ -57,6 +59,15 @@ struct FrontierSearch {
   [[nodiscard]] Value get_bound(const State& state) const {
     if (prunes) {
       return depth;
+    }
+    if (has_random_bounds) {
+      Value bound = -1024 * Value{depth};
+      for (int level = 1; level <= state.depth; ++level) {
+        const auto ancestor =
+            static_cast<std::uint64_t>((state.index >> (state.depth - level)) + (Value{1} << level));
+        bound += static_cast<Value>((ancestor * 0x9E3779B97F4A7C15U) >> 54U);
+      }
+      return bound;
     }
     return has_equal_bounds ? 0 : state.depth - 1;
   }
