@@ -266,7 +266,7 @@ Grant Scheduler::assign_chunk(Time now) {
 void Scheduler::update_queue_signals() {
   // The pool, the task shard and the allocator each keep a record of a chunk.
   constexpr std::uint64_t chunk_overhead = 320;
-  TaskSignals& signals = requests_.task_signals_;
+  TaskSignals& signals = requests_.signals_->task_signals;
   store_if_changed(signals.available_size,
                    chunk_pool_.get_available_size() + (chunk_overhead * chunk_pool_.get_available_count()));
   store_if_changed(signals.earliest_priority, chunk_pool_.get_earliest_priority());

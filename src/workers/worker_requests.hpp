@@ -150,7 +150,6 @@ class WorkerRequests {
   std::atomic<std::uint64_t> low_watermark_ = 0;
   std::atomic<std::uint32_t> used_thread_count_ = 0;  ///< No later element of `threads_` has had a bag.
 
-  TaskSignals task_signals_;
   alignas(cache_line_size) std::atomic<std::uint64_t> available_size_ = 0;  ///< That of the chunk pool.
 };
 
