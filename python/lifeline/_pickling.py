@@ -137,6 +137,7 @@ def compute_digest(search: object) -> str:
             reduction = super().reducer_override(value)
             if reduction is not NotImplemented and reduction[0].__name__ in SKELETON_MAKERS:
                 index = SKELETON_MAKERS[reduction[0].__name__]
+                reduction[2][0].pop("__firstlineno__", None)  # From a copy of the class's members.
                 return reduction[0], reduction[1][:index], *reduction[2:]
             return reduction
 

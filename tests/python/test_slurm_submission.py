@@ -11,7 +11,7 @@ import pytest
 from cluster import Cluster
 from processes import BIN_DIRECTORY, wait_until
 from slurm import RACKS, Slurm, skip_without_slurm
-from support import get_throttle_path
+from support import get_throttle_path, list_job_processes
 
 SCRIPT = f"""
 import sys
@@ -58,6 +58,7 @@ def test_result_is_exact_after_the_preemption_of_a_rack(slurm, tmp_path):
     get_throttle_path().unlink()
     caller.assert_exit_code(0)
     assert caller.read_stdout() == f"{2**15}\n"
+    wait_until(lambda: not list_job_processes(tmp_path), "the exit of the submitter, which needs Slurm")
 
 
 def test_rejected_submission_raises_with_the_message_of_slurm(slurm, tmp_path):
