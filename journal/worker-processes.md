@@ -14,7 +14,8 @@ slower on four workers than on one. One node for each core avoids both, but 1,00
 
 A prototype of the first took 1.08 times as long as threads. It put a whole publication into one reply, and hid crashes inside the proxy by replaying requests. Neither is needed.
 The node's thread applies a publication only once it has all parts, so a lost process is an exception, after which the thread loads the chunks that it holds again. That also covers every
-later use of the bag. The best-first order, which came at the same time, lets a worker hold several chunks; reloading only the latest loses tasks, which `test_best_first_search_loses_no_queued_task` shows.
+later use of the bag. The best-first order, which came at the same time, lets a worker hold several chunks; reloading only the latest loses tasks, and `test_best_first_search_loses_no_queued_task` then counts 58,755 of 65,535. At first that test passed without the reload. The cause was a
+second, unshared copy of the signals that a merge had left, so no worker ever saw an earlier chunk, also with threads.
 
 ## Round trips
 
@@ -22,6 +23,9 @@ One takes about 18 µs, so batches last 4 ms in place of 0.2 ms. That alone left
 
 - A batch above 5 ms counted as a long task, and made the worker isolate its next ones. The threshold for a batch of several tasks is now 25 batch durations, which is the same 5 ms for threads.
 - A batch grew fourfold at most, so each new chunk began with five short ones. For processes it grows 32-fold.
+
+The two changes were not timed separately. The host was overloaded, so [the figures](../docs/performance.md#worker-processes) are CPU times. Large maps miss the goal because a process cannot move its entries into the node's tables, and
+encodes them instead; a table in each process is the next thing to try. Short rounds miss it because each chunk costs three round trips or more, and each round one to make the bag.
 
 Inspecting a running task from a second thread, as the monitor does for threads, would run the user's serializers beside `execute`, and needs Python's lock. So the tasks behind a first long task wait for it.
 
