@@ -20,3 +20,10 @@ if(CMAKE_Fortran_COMPILER AND NOT LIFELINE_SANITIZERS)  # Its sanitizer runtime 
   lifeline_add_program(low_autocorrelation NO_INSTALL SOURCES low_autocorrelation.cpp
                        DEPENDS lifeline::lifeline low_autocorrelation_energy)
 endif()
+
+find_path(CADICAL_INCLUDE_DIR cadical.hpp)
+find_library(CADICAL_LIBRARY cadical)
+if(CADICAL_INCLUDE_DIR AND CADICAL_LIBRARY)
+  lifeline_add_program(cube_and_conquer NO_INSTALL SOURCES cube_and_conquer.cpp DEPENDS lifeline::lifeline ${CADICAL_LIBRARY})
+  target_include_directories(cube_and_conquer SYSTEM PRIVATE ${CADICAL_INCLUDE_DIR})
+endif()
