@@ -150,10 +150,13 @@ struct FlowShop {
 
   static Value get_bound(const State& state) { return state.bound; }
 
-  // The bound of the next child. Children beyond a threshold were dropped, and the skeleton accounts for
-  // them.
+  // The bound of the next child, if that is known or the state is the root. Children beyond a threshold were
+  // dropped, and the skeleton accounts for them.
   [[nodiscard]] Value get_proven_bound(const State& state) const {
     constexpr Value worst_value = std::numeric_limits<Value>::max();
+    if (state.child_count < 0 && state.bound > 0) {
+      return state.bound;
+    }
     State parent = state;
     if (parent.child_count < 0) {
       rank_children(parent, worst_value);

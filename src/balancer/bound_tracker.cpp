@@ -110,24 +110,41 @@ Duration BoundTracker::get_interval() const {
 }
 
 std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& query) {
-  const View& view = context_.get_view();
   if (std::exchange(reported_epoch_, std::max(reported_epoch_, query.reported_epoch)) <
       query.reported_epoch) {
     context_.wake_at(context_.get_time());
   }
+  if (!query.is_second_wave) {
+    read_summary_.reset();
+    Summary summary;
+    for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
+      if (primary->is_serving()) {
+        restart_sent_bound(context_.get_view(), *primary);
+        ++summary.shard_count;
+      }
+    }
+    return summary;
+  }
+  if (!read_summary_) {
+    read_summary_ = read_shards();
+  }
+  // A busy shard always has some uncommitted entry, so the answer waits only for those that it has read.
+  for (const auto& [shard, index] : read_indices_) {
+    if (const Primary* primary = replication_.find_serving_primary(shard);
+        primary == nullptr || primary->get_replica().get_commit_index() < index) {
+      return std::nullopt;
+    }
+  }
+  return std::exchange(read_summary_, std::nullopt);
+}
+
+std::optional<BoundTracker::Summary> BoundTracker::read_shards() {
+  const View& view = context_.get_view();
+  read_indices_.clear();
   Summary summary;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     if (!primary->is_serving()) {
       continue;
-    }
-    if (!query.is_second_wave) {
-      restart_sent_bound(view, *primary);
-      ++summary.shard_count;
-      continue;
-    }
-    if (!primary->is_fully_committed()) {
-      primary->release_entries();
-      return std::nullopt;
     }
     std::optional<SharedBytes> result =
         context_.retry_unless_ready(get_task_machine(*primary).poll_encoded_result(view.phase.index));
@@ -136,6 +153,8 @@ std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& q
     }
     summary.results.push_back(std::move(*result));
     add_shard(view, *primary, summary);
+    read_indices_.emplace_back(primary->get_config().id, primary->get_replica().get_last_index());
+    primary->release_entries();
   }
   return summary;
 }

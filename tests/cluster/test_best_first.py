@@ -42,6 +42,13 @@ def test_bound_rises_with_the_tasks_of_all_nodes(cluster):
         assert node.wait_for_exit() in (0, 75)
 
 
+def test_bound_rises_beyond_what_the_queues_can_hold(cluster):
+    cluster.start_nodes(2, 40, *BEST_FIRST, "--queue-memory-mib", 2)
+    # The frontier of this bound has 4 million states of 20 bytes or more.
+    cluster.wait_for_status(lambda status: status.get("proven_bound", 0) >= 21, "a bound of 21")
+    cluster.kill_processes()
+
+
 @pytest.mark.parametrize("bound_options", [(), ("--equal-bounds",)])
 @pytest.mark.parametrize("command", [("sequential",), ("node", "--workers", 2)])
 def test_frontier_of_twenty_times_the_limit(cluster, command, bound_options):
@@ -66,7 +73,7 @@ def test_node_with_a_full_queue_departs(cluster, signal_number):
     options = (16, "--state-size", 4096, "--task-us", 100, *BEST_FIRST, "--queue-memory-mib", 8)
     nodes = cluster.start_nodes(4, *options, worker_count=1)
     cluster.wait_for_stable_members(nodes)
-    cluster.wait_for_status(lambda status: status["task_count"] > 20_000, "full queues")
+    cluster.wait_for_status(lambda status: status["task_count"] > 4000, "long queues")
     cluster.remove_nodes(nodes[:1]) if signal_number == signal.SIGTERM else cluster.kill_nodes(nodes[:1])
     cluster.start_node(worker_count=4)
     assert_complete(cluster.wait_for_result(), 16)

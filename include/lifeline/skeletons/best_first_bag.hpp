@@ -2,21 +2,26 @@
 #pragma once
 
 #include "lifeline/detail/search_bag.hpp"
+#include "lifeline/skeletons/probe_policy.hpp"
 #include "lifeline/skeletons/state_bounds.hpp"
 #include "lifeline/skeletons/state_queue.hpp"
 
 namespace lifeline::detail {
 
-/// The search's bag is the *stack*: the states that are being expanded. A child whose bound is worse than
-/// theirs moves to a private queue. Each publication sorts that queue into chunks, whose priority is their
-/// bound, so the node's chunks are its part of the job's queue.
+/// The search's bag is the *stack*: the state that is being expanded, and its descendants with the same
+/// bound. All other states are in a private queue. Each publication sorts that into chunks, whose priority is
+/// their bound, so the node's chunks are its part of the job's queue.
 ///
 /// While the queues of the node exceed their memory limit, all children stay on the stack.
 template <typename Search, typename Space>
 class BestFirstBag final : public SearchBag<Search> {
   using Base = SearchBag<Search>;
   using Bag = typename Search::Bag;
-  using Queue = StateQueue<typename Bag::QueueEntry>;
+  using Entry = typename Bag::QueueEntry;
+  using Item = typename StateQueue<Entry>::Item;
+  using Values = ObjectiveOf<Space>;
+  using Clock = ProbePolicy::Clock;
+  using Seconds = ProbePolicy::Seconds;
   using Base::bag_;
   using Base::bound_state_;
 
@@ -25,28 +30,28 @@ class BestFirstBag final : public SearchBag<Search> {
       : Base(std::forward<decltype(arguments)>(arguments)...), space_(&space), memory_limit_(memory_limit) {}
 
   void load_chunk(BytesView chunk) override {
-    const std::size_t previous_size = bag_.size();
+    queue_stack();
     Base::load_chunk(chunk);
-    queue_.begin_expansion(bag_.size() - previous_size);
+    queue_stack();
   }
 
+  /// The visits of a probe count as tasks only if it is the last one of its state. So each state counts once.
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     signals_ = condition.task_signals;
-    if (bag_.size() == 0) {
-      start_next_state();
+    if (is_stack_lent_) {
+      queue_stack();
     }
-    // The visitor reads the bound once, so it must also hold for the states that follow from the queue.
-    stack_bound_ =
-        std::exchange(bound_state_.bag_bound, std::min(bound_state_.bag_bound, queue_.get_bound()));
-    is_full_ = queue_.get_size() + get_pool_size() >= memory_limit_;
-    const std::uint64_t task_count = this->run_batch(condition, [this](const Search& search, auto& context) {
-      return bag_.process(search, context, *this);
-    });
-    bound_state_.bag_bound = std::max(bound_state_.bag_bound, stack_bound_);
-    return task_count;
+    if (bag_.size() == 0) {
+      Item item = queue_.pop_item();
+      if (const std::optional<std::uint64_t> task_count = probe_item(item, condition)) {
+        return *task_count;
+      }
+      start_item(std::move(item));
+    }
+    return get_fill_ratio() >= 1 ? Base::process_tasks(condition) : expand_stack(condition);
   }
 
-  [[nodiscard]] bool is_empty() const override { return bag_.size() == 0 && queue_.is_empty(); }
+  [[nodiscard]] bool is_empty() const override { return bag_.size() == 0 && queue_.get_item_count() == 0; }
   [[nodiscard]] std::uint64_t estimate_encoded_size() const override {
     return Base::estimate_encoded_size() + queue_.get_size();
   }
@@ -56,22 +61,19 @@ class BestFirstBag final : public SearchBag<Search> {
   }
 
   [[nodiscard]] OrderRequest get_order_request() const override {
-    if (queue_.get_size() >= max_private_size && signals_ != nullptr) {
+    if (queue_.get_size() >= max_private_size) {
       return OrderRequest::publish_tasks;
     }
-    if (queue_.has_dive_item()) {
-      return OrderRequest::keep_tasks;
-    }
-    return bag_.size() == 0 && has_earlier_chunk(queue_.get_bound()) ? OrderRequest::load_chunk
-                                                                     : OrderRequest::none;
+    const BoundRank bound = is_stack_lent_ ? bound_state_.bag_bound : queue_.get_bound();
+    return (bag_.size() == 0 || is_stack_lent_) && get_earliest_priority() < get_priority(bound)
+               ? OrderRequest::load_chunk
+               : OrderRequest::none;
   }
 
   void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) override {
-    const std::size_t old_count = output.size();
-    release_queue(output);
-    if (output.size() == old_count) {
-      Base::split_shares(share_count, output);
-    }
+    queue_.get_item_count() > 0 && bag_.size() + queue_.get_item_count() > 1
+        ? release_queue(output)
+        : Base::split_shares(share_count, output);
   }
 
   void isolate_next_task(std::vector<EncodedBag>& output) override {
@@ -81,8 +83,7 @@ class BestFirstBag final : public SearchBag<Search> {
 
   /// A stack that is ahead of all chunks holds the job's bound back, so other workers get a part of it.
   void release_all_tasks(std::vector<EncodedBag>& output) override {
-    if (bag_.size() > 0 && signals_ != nullptr &&
-        get_priority(bound_state_.bag_bound) < signals_->earliest_priority.load(relaxed)) {
+    if (bag_.size() > 0 && get_priority(bound_state_.bag_bound) < get_earliest_priority()) {
       Base::split_shares(1, output);
     }
     output.push_back(spill_and_encode(output));
@@ -98,42 +99,32 @@ class BestFirstBag final : public SearchBag<Search> {
     return bag_.size() > 0 ? Base::describe_next_task() : std::string();
   }
 
-  // The stack calls the remaining functions.
+  // The stack calls the next two functions.
 
-  /// Returns the bound of `state`, which has just been visited, if it belongs into the queue.
+  /// Returns the bound of `state`, which has just been visited, if it belongs into the queue. Below a probed
+  /// state, many have a weaker bound than the stack, and must be probed in turn.
   [[nodiscard]] std::optional<BoundRank> find_queued_bound(const typename Space::State& state,
                                                            auto& visitor) {
-    if (is_full_) {
-      return std::nullopt;
-    }
-    stack_bound_ = std::max(stack_bound_, bound_state_.bag_bound);  // The root's visit sets the latter.
     const BoundRank bound = compute_descendant_bound(*space_, state);
-    return bound > stack_bound_ && visitor.is_relevant(ObjectiveOf<Space>::get_value(bound))
-               ? std::optional(bound)
+    return bound != bound_state_.bag_bound && visitor.is_relevant(Values::get_value(bound))
+               ? std::optional(std::max(bound, bound_state_.bag_bound))
                : std::nullopt;
   }
 
-  void push_state(BoundRank bound, typename Bag::QueueEntry entry) {
-    queue_.push_item({bound, std::move(entry)});
-  }
-
-  /// Refills the empty stack from the queue, unless the worker has to act first.
-  bool continue_from_queue() {
-    const OrderRequest request = get_order_request();
-    if (queue_.is_empty() || (request != OrderRequest::none && request != OrderRequest::keep_tasks)) {
-      return false;
-    }
-    stack_bound_ = pop_state();
-    return true;
-  }
+  void push_state(BoundRank bound, Entry&& entry) { queue_.push_item(bound, std::move(entry)); }
 
  private:
   static constexpr std::memory_order relaxed = std::memory_order_relaxed;
   /// A larger private queue would leave the cache, and hide too many states from the other workers.
   static constexpr std::size_t max_private_size = std::size_t{1} << 20U;
-  /// A worker expands all states of a chunk, so a queue is cut into at least this many quantiles.
+  /// All states of a chunk get its bound, so a queue is cut into at least this many quantiles.
   static constexpr std::size_t min_chunk_count = 32;
   static constexpr std::size_t max_chunk_size = std::size_t{64} << 10U;
+
+  struct ProbeOutcome {
+    std::uint64_t task_count = 0;
+    bool is_complete = false;
+  };
 
   static std::uint64_t get_priority(BoundRank bound) {
     return make_chunk_priority(static_cast<std::uint64_t>(bound));
@@ -143,53 +134,113 @@ class BestFirstBag final : public SearchBag<Search> {
     return get_priority(bound);
   }
 
-  [[nodiscard]] std::uint64_t get_pool_size() const {
-    return signals_ != nullptr ? signals_->available_size.load(relaxed) : 0;
+  [[nodiscard]] std::uint64_t get_earliest_priority() const {
+    return signals_ != nullptr ? signals_->earliest_priority.load(relaxed) : UINT64_MAX;
   }
 
-  [[nodiscard]] bool has_earlier_chunk(BoundRank bound) const {
-    return signals_ != nullptr && signals_->earliest_priority.load(relaxed) < get_priority(bound);
+  [[nodiscard]] double get_fill_ratio() const {
+    const std::uint64_t pool_size = signals_ != nullptr ? signals_->available_size.load(relaxed) : 0;
+    return static_cast<double>(pool_size + queue_.get_size()) / static_cast<double>(memory_limit_);
   }
 
-  BoundRank pop_state() {
-    auto [bound, entry] = queue_.pop_item();
-    bag_.push_entry(std::move(entry));
-    return bound;
+  void queue_stack() {
+    bag_.take_entries([this](Entry&& entry) { queue_.push_item(bound_state_.bag_bound, std::move(entry)); });
+    is_stack_lent_ = false;
   }
 
-  void start_next_state() { bound_state_.bag_bound = pop_state(); }
+  void start_item(Item item) {
+    bound_state_.bag_bound = item.bound;
+    bag_.push_entry(std::move(item.entry));
+  }
 
-  /// Leaves an empty queue, and a stack that is not empty. A dive continues.
-  void release_queue(std::vector<EncodedBag>& output) {
-    if (bag_.size() > 0 && queue_.has_dive_item()) {
-      output.push_back(Base::spill_and_encode(output));
-      bag_.discard_tasks();
-    }
-    if (bag_.size() == 0 && !queue_.is_empty()) {
-      start_next_state();
-    }
-    const std::size_t item_count = queue_.count_drained_items();
-    const std::size_t chunk_item_count = std::max<std::size_t>(
-        1, std::min(item_count / min_chunk_count, max_chunk_size / queue_.get_entry_size()));
-    const auto first_index = static_cast<std::ptrdiff_t>(output.size());
-    std::vector<typename Queue::Item> items;
-    const auto encode_items = [&] {
-      Bag share = bag_.make_empty_share();
-      for (auto item = items.rbegin(); item != items.rend(); ++item) {
-        share.push_entry(std::move(item->entry));
-      }
-      output.push_back(this->encode_chunk(share, items.front().bound));
-      output.back().bytes.shrink_to_fit();
-      items.clear();
-    };
-    queue_.drain_items([&](typename Queue::Item item) {
-      items.push_back(std::move(item));
-      if (items.size() == chunk_item_count) {
-        encode_items();
-      }
+  std::uint64_t expand_stack(const YieldCondition& condition) {
+    const Clock::time_point start_time = Clock::now();
+    const std::size_t old_count = queue_.get_item_count();
+    const std::uint64_t task_count = this->run_batch(condition, [this](const Search& search, auto& context) {
+      return bag_.process(search, context, *this);
     });
-    if (!items.empty()) {
-      encode_items();
+    policy_.record_expansion((queue_.get_item_count() - old_count) * queue_.get_entry_size(), task_count,
+                             Clock::now() - start_time);
+    return task_count;
+  }
+
+  /// Returns the count of completed tasks if a probe has finished `item`, or has returned it to the queue.
+  std::optional<std::uint64_t> probe_item(Item& item, const YieldCondition& condition) {
+    if (item.bound == BoundRank::unbounded) {  // Such as the root, whose visit starts the search.
+      return std::nullopt;
+    }
+    if (const std::optional<Seconds> timeout = policy_.find_dive_timeout(Clock::now())) {
+      if (const ProbeOutcome dive = run_probe(item, BoundRank::infeasible, *timeout, condition);
+          dive.is_complete) {
+        return dive.task_count;
+      }
+    }
+    const std::optional<Seconds> timeout = policy_.find_probe_timeout(get_fill_ratio());
+    if (!timeout) {
+      return std::nullopt;
+    }
+    const BoundRank limit = policy_.get_limit(item.bound);
+    const ProbeOutcome probe = run_probe(item, limit, *timeout, condition);
+    if (probe.is_complete && !bound_state_.has_pruned_by_limit) {
+      return probe.task_count;
+    }
+    if (policy_.is_calibration_due()) {
+      const BoundRank earlier_limit{static_cast<std::uint64_t>(item.bound) - 1};
+      policy_.record_calibration(run_probe(item, earlier_limit, *timeout, condition).task_count,
+                                 probe.task_count);
+    }
+    if (!probe.is_complete) {
+      return std::nullopt;
+    }
+    const BoundRank bound = Values::get_rank(Values::get_next_worse(Values::get_value(limit)).value());
+    queue_.push_item(std::max(bound, item.bound), std::move(item.entry));
+    return 0;
+  }
+
+  /// Searches a copy of `item` on the stack, which is empty before and afterwards.
+  ProbeOutcome run_probe(const Item& item, BoundRank limit, Seconds timeout,
+                         const YieldCondition& condition) {
+    if constexpr (std::is_trivially_copyable_v<Entry>) {
+      start_item(item);
+    } else {
+      start_item({item.bound, decode<Entry>(encode(item.entry))});
+    }
+    bound_state_.probe_limit = limit;
+    bound_state_.has_pruned_by_limit = false;
+    const std::atomic<std::uint32_t> constant_signal = 0;
+    YieldCondition batch{
+        .signal = &constant_signal, .task_limit = 4, .inspection_mutex = condition.inspection_mutex};
+    const Clock::time_point start_time = Clock::now();
+    ProbeOutcome outcome;
+    do {
+      outcome.task_count += Base::process_tasks(batch);
+      batch.task_limit = std::max<std::uint64_t>(4, outcome.task_count / 2);
+      outcome.is_complete = bag_.size() == 0;
+    } while (!outcome.is_complete &&
+             policy_.may_continue(outcome.task_count, Clock::now() - start_time, timeout) &&
+             !condition.is_leaving());
+    bag_.discard_tasks();
+    bound_state_.probe_limit = BoundRank::infeasible;
+    return outcome;
+  }
+
+  /// Leaves an empty queue, and a stack that is not empty.
+  void release_queue(std::vector<EncodedBag>& output) {
+    if (bag_.size() == 0) {
+      start_item(queue_.pop_item());
+      is_stack_lent_ = true;
+    }
+    const std::size_t chunk_item_count = std::max<std::size_t>(
+        1, std::min(queue_.get_item_count() / min_chunk_count, max_chunk_size / queue_.get_entry_size()));
+    const auto first_index = static_cast<std::ptrdiff_t>(output.size());
+    while (queue_.get_item_count() > 0) {
+      const BoundRank bound = queue_.get_bound();
+      Bag share = bag_.make_empty_share();
+      for (std::size_t count = std::min(chunk_item_count, queue_.get_item_count()); count > 0; --count) {
+        share.push_entry(queue_.pop_item().entry);
+      }
+      output.push_back(this->encode_chunk(share, bound));
+      output.back().bytes.shrink_to_fit();
     }
     std::reverse(output.begin() + first_index, output.end());
   }
@@ -197,9 +248,10 @@ class BestFirstBag final : public SearchBag<Search> {
   const Space* space_;
   std::uint64_t memory_limit_;
   const TaskSignals* signals_ = nullptr;
-  Queue queue_;
-  BoundRank stack_bound_ = BoundRank::unbounded;  ///< During a batch.
-  bool is_full_ = false;                          ///< At the start of the batch.
+  StateQueue<Entry> queue_;
+  ProbePolicy policy_;
+  bool is_stack_lent_ =
+      false;  ///< It holds the best state only for a publication, and that may need a probe.
 };
 
 }  // namespace lifeline::detail

@@ -91,7 +91,7 @@ class FrameStack {
         ++task_count;
         visit_top(visitor, queue);
       }
-    } while ((size_ > 0 || queue.continue_from_queue()) && !context.should_yield(task_count));
+    } while (size_ > 0 && !context.should_yield(task_count));
     if (size_ == 1 && get_top().is_visited) {
       expand_top(visitor);
     }
@@ -210,7 +210,20 @@ class FrameStack {
   void pop_frame() { --size_; }
   void push_entry(Frame frame) { push_frame(std::move(frame)); }
 
-  void discard_tasks() { *this = {}; }
+  /// Keeps the summary and the slots.
+  void discard_tasks() {
+    size_ = 0;
+    running_state_ = nullptr;
+  }
+
+  /// Passes all frames to `consume_entry`, from the bottom.
+  void take_entries(const auto& consume_entry) {
+    for (std::size_t index = 0; index < size_; ++index) {
+      consume_entry(std::move(frames_[index]));
+    }
+    size_ = 0;
+    drop_free_slots();
+  }
 
   [[nodiscard]] FrameStack make_empty_share() const {
     FrameStack share;

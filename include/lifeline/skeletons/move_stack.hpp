@@ -116,6 +116,15 @@ class MoveStack {
     waiting_branches_.push_back(std::move(branch));
   }
 
+  void take_entries(const auto& consume_entry) {
+    if (frames_.size() > 0) {
+      waiting_branches_.push_back(make_branch(std::exchange(frames_, {}), applied_path_->get_steps()));
+    }
+    for (Branch& branch : std::exchange(waiting_branches_, {})) {
+      consume_entry(std::move(branch));
+    }
+  }
+
   [[nodiscard]] MoveStack make_empty_share() const {
     MoveStack share;
     share.frames_ = frames_.make_empty_share();
@@ -169,7 +178,7 @@ class MoveStack {
 
   /// Unlike an assignment of an empty bag, this keeps the state.
   void discard_tasks() {
-    frames_ = {};
+    frames_.discard_tasks();
     waiting_branches_.clear();
   }
 

@@ -157,6 +157,12 @@ class PruningVisitor {
     value_to_beat_ = best_value_.value.value_or(Values::get_worst_value());
     threshold_ = search_.get_pruning_rule().get_threshold(best_value_.value, last_value);
     record_pruned_bound();
+    BoundState& state = context_.get_bound_state();
+    if (const Value limit = Values::get_value(state.probe_limit);
+        threshold_ && Values::is_better(limit, *threshold_)) {
+      threshold_ = limit;
+      state.has_pruned_by_limit = true;
+    }
   }
 
   /// R241: the threshold may prune solutions that are better than the best one, so their bound goes into the

@@ -27,6 +27,7 @@ struct ChunkDriver {
   detail::LocalKeys keys{};
   typename Search::Result result{};
   std::uint64_t task_count = 0;
+  std::uint64_t queue_size = 0;  ///< In bytes. If set, it replaces the option.
 
   /// With `is_rolled_back`, only the updates of objects remain.
   void run_step(bool is_rolled_back = false) {
@@ -85,9 +86,15 @@ struct ChunkDriver {
   }
 
   std::unique_ptr<detail::WorkerBag> make_bag() {
-    return search.make_worker_bag(search, std::make_shared<detail::NoRound>(),
-                                  std::make_shared<detail::ResultIdentity<typename Search::Result>>(),
-                                  service.get());
+    const auto round = std::make_shared<detail::NoRound>();
+    const auto identity = std::make_shared<detail::ResultIdentity<typename Search::Result>>();
+    if constexpr (!detail::HasKeys<Space>) {
+      if (queue_size > 0) {
+        return std::make_unique<detail::BestFirstBag<Search, Space>>(search.get_space(), queue_size, search,
+                                                                     round, identity, service.get());
+      }
+    }
+    return search.make_worker_bag(search, round, identity, service.get());
   }
 };
 
@@ -179,6 +186,7 @@ TYPED_TEST(BoundsTest, BestFirstKeepsTheBoundValidAndTheListExact) {
     auto driver = make_driver(space, {.best_count = 5, .order = SearchOrder::best_first}, seed);
     auto gap_driver = make_driver(space, {.absolute_gap = 50, .order = SearchOrder::best_first}, seed);
     for (auto* const current : {&driver, &gap_driver}) {
+      current->queue_size = seed % 4 * 1000;  // The smaller queues cause probes, and become full.
       for (BoundRank bound = BoundRank::unbounded; !current->chunks.empty();) {
         current->run_step(current->random() % 8 == 0);
         ASSERT_GE(current->get_proven_bound(), bound) << seed;
@@ -204,6 +212,17 @@ TYPED_TEST(BoundsTest, BestFirstTightensTheBoundWithFewerTasks) {
     return driver.task_count;
   };
   EXPECT_LT(2 * count_tasks(SearchOrder::best_first), count_tasks(SearchOrder::depth_first));
+}
+
+TYPED_TEST(BoundsTest, ProbesCountEachStateOnce) {
+  for (unsigned seed = 0; seed < 8; ++seed) {
+    auto driver = make_driver(this->make_space(seed),
+                              {.best_count = 1'000'000, .order = SearchOrder::best_first}, seed);
+    driver.queue_size = 500U << seed;
+    const auto solutions = driver.template finish_search<1>(false).solutions;
+    EXPECT_EQ(driver.task_count, TypeParam::state_count);
+    EXPECT_EQ(solutions, this->make_space(seed).list_solutions(solutions.size()));
+  }
 }
 
 TYPED_TEST(BoundsTest, ObjectiveLimitIsInclusive) {
