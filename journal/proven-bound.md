@@ -31,10 +31,22 @@ had ended, so it is in the record. A moving result voids the pair. Speculative s
 Without the record, 20 of 300 random simulations fail; with it, 3,200 pass.
 
 To keep the bound from getting worse when the initiator crashes, the first design sent each bound to all members before showing it. That is unnecessary: bounds are inherited, so they
-only improve in committed state. A shard therefore answers only while its log is committed.
+only improve in committed state. A shard therefore answers only once what it has read is committed. It first waited for a moment without any uncommitted entry, which a shard with a
+best-first queue did not have for 12 s.
 
-States that wait at their keys are in no chunk. A space with keys has only the root's bound.
+States that wait at their keys are in no chunk. A space with keys has only the root's bound. Counting spawned and visited states by bound fails, because a partition drops
+duplicates without user code. A bound in each record would change the stored records and the flights, and is not built.
+
+A suspended run ended as soon as its snapshot was saved, so the last report could precede the snapshot. The waves now carry the epoch of the latest report, and the
+coordinator waits for one that follows the snapshot's start, for at most 250 ms. Making the coordinator the initiator would have had two nodes write one file.
+
+A witness above 4 MiB used to stop all reports. A report now keeps its value and drops the witness.
+
+## Proposals
+
+The tool has no code of the search, so a member evaluates a witness. A witness from a file can crash `evaluate_witness`, by an index out of range, and the tool would then
+offer it to every member in turn. So the member forks. The tool then updates the record `incumbent` as any client would, which makes the proposal durable without a new protocol.
 
 ## Limits
 
-A depth-first search keeps children of the root pending until late, so its bound improves late. A best-first order is the remedy, and is not built.
+A depth-first search keeps children of the root pending until late, so its bound improves late. A [best-first order](best-first.md) is the remedy.

@@ -13,6 +13,7 @@ struct FlowShop {
   static constexpr lifeline::Goal goal = lifeline::Goal::minimize;
   static constexpr int job_count = 20, machine_count = 20;
   using Times = std::array<int, machine_count>;
+  using JobTimes = std::array<std::int16_t, 24>;  // One for each job, padded to whole vector registers.
   using Order = std::array<std::uint8_t, job_count>;
 
   int instance = 21;
@@ -20,6 +21,7 @@ struct FlowShop {
   // Side 0 is the prefix. Side 1 is the suffix, whose machines are in reverse order.
   std::array<std::array<Times, job_count>, 2> durations{};
   std::array<Times, 2> min_start_times{};
+  std::array<std::array<JobTimes, machine_count>, 2> machine_durations{};  // `durations`, transposed.
 
   struct State {
     std::array<Times, 2> completion_times;
@@ -49,8 +51,9 @@ struct FlowShop {
     }
     for (int side = 0; side < 2; ++side) {
       min_start_times[side].fill(1'000'000);
-      for (const Times& job_durations : durations[side]) {
-        for (int machine = 0, time = 0; machine < machine_count; time += job_durations[machine++]) {
+      for (int job = 0; job < job_count; ++job) {
+        for (int machine = 0, time = 0; machine < machine_count; time += durations[side][job][machine++]) {
+          machine_durations[side][machine][job] = static_cast<std::int16_t>(durations[side][job][machine]);
           min_start_times[side][machine] = std::min(min_start_times[side][machine], time);
         }
       }
@@ -111,6 +114,23 @@ struct FlowShop {
     return true;
   }
 
+  // The bound for each job as the next one of `side`. All jobs at once cost less than the unscheduled ones in
+  // turn.
+  [[nodiscard]] JobTimes compute_job_bounds(int side, const Times& start_times,
+                                            const Times& tail_times) const {
+    JobTimes times{}, bounds{};
+    for (int machine = 0; machine < machine_count; ++machine) {
+      const auto start_time = static_cast<std::int16_t>(start_times[machine]),
+                 tail_time = static_cast<std::int16_t>(tail_times[machine]);
+      for (std::size_t job = 0; job < times.size(); ++job) {
+        const std::int16_t time = std::max(times[job], start_time);
+        bounds[job] = std::max(bounds[job], static_cast<std::int16_t>(time + tail_time));
+        times[job] = static_cast<std::int16_t>(time + machine_durations[side][machine][job]);
+      }
+    }
+    return bounds;
+  }
+
   void rank_children(State& state, Value threshold) const {
     const int begin = state.scheduled_counts[0], end = job_count - state.scheduled_counts[1];
     const auto get_start_times = [&](int side) -> const Times& {
@@ -126,13 +146,9 @@ struct FlowShop {
         tail_times[machine] =
             state.remaining_times[side == 0 ? machine : mirror] + get_start_times(1 - side)[mirror];
       }
+      const JobTimes job_bounds = compute_job_bounds(side, start_times, tail_times);
       for (int index = begin; index < end; ++index) {
-        Value bound = 0;
-        for (int machine = 0, time = 0; machine < machine_count; ++machine) {
-          time = std::max(time, start_times[machine]);
-          bound = std::max(bound, time + tail_times[machine]);
-          time += durations[side][state.order[index]][machine];
-        }
+        const Value bound = job_bounds[state.order[index]];
         bounds[side][index] = bound;
         scores[side].first += bound > options.objective_limit.value_or(threshold) ? 1 : 0;
         scores[side].second += bound;

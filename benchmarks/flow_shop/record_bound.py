@@ -23,7 +23,8 @@ def record_progress(program: str, arguments: list[str], job_directory: Path) -> 
             if text != previous_text:
                 progress, previous_text = json.loads(text), text
                 bound, value = progress.get("proven_bound"), progress.get("incumbent", {}).get("value")
-                print(f"{time.monotonic() - start_time:.2f}", bound, value, progress["task_count"], flush=True)
+                elapsed_s = time.monotonic() - start_time
+                print(f"{elapsed_s:.2f}", bound, value, progress["task_count"], flush=True)
     print(f"{time.monotonic() - start_time:.2f} exit code {launcher.returncode}")
 
 

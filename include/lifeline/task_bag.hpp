@@ -67,8 +67,6 @@ concept HasBounds = requires { requires Search::has_chunk_bounds; };
 struct BoundState {
   BoundRank bag_bound = BoundRank::unbounded;  ///< It holds for all tasks that descend from the bag.
   std::shared_ptr<void> solution_list;
-  BoundRank probe_limit = BoundRank::infeasible;  ///< See ProbePolicy.
-  bool has_pruned_by_limit = false;               ///< That limit has been tighter than the threshold.
 };
 
 template <typename Task>

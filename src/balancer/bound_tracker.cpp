@@ -135,10 +135,10 @@ std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& q
       return std::nullopt;
     }
   }
-  return std::exchange(read_summary_, std::nullopt);
+  return read_summary_ ? std::optional(std::move(*std::exchange(read_summary_, nullptr))) : std::nullopt;
 }
 
-std::optional<BoundTracker::Summary> BoundTracker::read_shards() {
+std::unique_ptr<BoundTracker::Summary> BoundTracker::read_shards() {
   const View& view = context_.get_view();
   read_indices_.clear();
   Summary summary;
@@ -149,14 +149,14 @@ std::optional<BoundTracker::Summary> BoundTracker::read_shards() {
     std::optional<SharedBytes> result =
         context_.retry_unless_ready(get_task_machine(*primary).poll_encoded_result(view.phase.index));
     if (!result) {
-      return std::nullopt;
+      return nullptr;
     }
     summary.results.push_back(std::move(*result));
     add_shard(view, *primary, summary);
     read_indices_.emplace_back(primary->get_config().id, primary->get_replica().get_last_index());
     primary->release_entries();
   }
-  return summary;
+  return std::make_unique<Summary>(std::move(summary));
 }
 
 PendingValue<BoundTracker::Summary> BoundTracker::combine_summaries(std::vector<Summary> summaries) {

@@ -52,7 +52,7 @@ class BoundTracker {
   void on_wave_complete(const Query& query, const Summary& summary);
 
  private:
-  std::optional<Summary> read_shards();
+  std::unique_ptr<Summary> read_shards();
   void start_report(const Phase& phase, const Summary& summary);
   [[nodiscard]] Duration get_interval() const;
 
@@ -67,7 +67,7 @@ class BoundTracker {
   Time start_time_;
   Time last_wave_time_{};
   /// What this node has read for the second wave, and the log indices that must commit before it answers.
-  std::optional<Summary> read_summary_;
+  std::unique_ptr<Summary> read_summary_;
   std::vector<std::pair<ShardId, LogIndex>> read_indices_;
   std::size_t result_size_ = 0;  ///< In the latest second wave.
   SnapshotId snapshot_ = 0;      ///< The latest that has started.

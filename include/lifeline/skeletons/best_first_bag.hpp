@@ -124,6 +124,20 @@ class BestFirstBag final : public SearchBag<Search> {
   struct ProbeOutcome {
     std::uint64_t task_count = 0;
     bool is_complete = false;
+    bool has_pruned_by_limit = false;
+  };
+
+  /// The search as the stack sees it during a probe.
+  struct LimitedSearch {
+    const Search& search;
+    const Space& space_;  // NOLINT(*-identifier-naming): as in the search.
+    ProbeLimit<typename Space::Value>& limit;
+
+    std::uint64_t call_with_visitor(auto& context, auto& summary, const auto& traverse) const {
+      auto visitor = search.make_visitor(context, summary);
+      visitor.set_probe_limit(limit);
+      return traverse(std::move(visitor));
+    }
   };
 
   static std::uint64_t get_priority(BoundRank bound) {
@@ -181,7 +195,7 @@ class BestFirstBag final : public SearchBag<Search> {
     }
     const BoundRank limit = policy_.get_limit(item.bound);
     const ProbeOutcome probe = run_probe(item, limit, *timeout, condition);
-    if (probe.is_complete && !bound_state_.has_pruned_by_limit) {
+    if (probe.is_complete && !probe.has_pruned_by_limit) {
       return probe.task_count;
     }
     if (policy_.is_calibration_due()) {
@@ -205,22 +219,24 @@ class BestFirstBag final : public SearchBag<Search> {
     } else {
       start_item({item.bound, decode<Entry>(encode(item.entry))});
     }
-    bound_state_.probe_limit = limit;
-    bound_state_.has_pruned_by_limit = false;
+    ProbeLimit<typename Space::Value> probe_limit{Values::get_value(limit)};
+    const auto process = [&](const Search& search, auto& context) {
+      return bag_.process(LimitedSearch{search, *space_, probe_limit}, context);
+    };
     const std::atomic<std::uint32_t> constant_signal = 0;
     YieldCondition batch{
         .signal = &constant_signal, .task_limit = 4, .inspection_mutex = condition.inspection_mutex};
     const Clock::time_point start_time = Clock::now();
     ProbeOutcome outcome;
     do {
-      outcome.task_count += Base::process_tasks(batch);
+      outcome.task_count += this->run_batch(batch, process);
       batch.task_limit = std::max<std::uint64_t>(4, outcome.task_count / 2);
       outcome.is_complete = bag_.size() == 0;
     } while (!outcome.is_complete &&
              policy_.may_continue(outcome.task_count, Clock::now() - start_time, timeout) &&
              !condition.is_leaving());
     bag_.discard_tasks();
-    bound_state_.probe_limit = BoundRank::infeasible;
+    outcome.has_pruned_by_limit = probe_limit.has_pruned;
     return outcome;
   }
 

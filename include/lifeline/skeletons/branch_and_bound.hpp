@@ -260,6 +260,8 @@ class BranchAndBound {
   friend Bag;
   template <typename, typename, typename>
   friend class detail::PruningVisitor;
+  template <typename, typename>
+  friend class detail::BestFirstBag;
 
   [[nodiscard]] detail::PruningRule<Value, Space::goal> get_pruning_rule() const { return {options_}; }
 

@@ -72,7 +72,7 @@ class FrameStack {
   /// returns false. If `IsOrdered`, `visitor.begin_search(root)` precedes the root's visit. A task is one
   /// visit.
   template <typename Search>
-  std::uint64_t process(const Search& search, BagContext<Search>& context) {
+  std::uint64_t process(const auto& search, BagContext<Search>& context) {
     running_state_ = nullptr;
     return search.call_with_visitor(context, summary_,
                                     [&](auto visitor) { return this->run_visitor(visitor, context); });

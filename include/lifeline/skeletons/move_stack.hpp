@@ -58,7 +58,7 @@ class MoveStack {
   }
 
   template <typename Search>
-  std::uint64_t process(const Search& search, BagContext<Search>& context) {
+  std::uint64_t process(const auto& search, BagContext<Search>& context) {
     if (frames_.size() == 0) {
       start_branch(search.space_);
     }

@@ -12,6 +12,12 @@
 
 namespace lifeline::detail {
 
+template <typename Value>
+struct ProbeLimit {
+  Value value{};
+  bool has_pruned = false;  ///< It has been tighter than the threshold of the search.
+};
+
 /// A *probe* searches a copy of a queued state depth-first, for solutions up to a limit. If it ends in time,
 /// the state returns to the queue with a bound beyond that limit, and no descendant is stored. A *dive* is a
 /// probe without a limit, which supplies incumbents.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lifeline/skeletons/initial_solution.hpp"
+#include "lifeline/skeletons/probe_policy.hpp"
 #include "lifeline/skeletons/shared_solution_list.hpp"
 
 namespace lifeline::detail {
@@ -25,6 +26,12 @@ class PruningVisitor {
   }
 
   static constexpr bool is_ordered = true;
+
+  /// `limit` must outlive this object.
+  void set_probe_limit(ProbeLimit<Value>& limit) {
+    probe_limit_ = &limit;
+    apply_probe_limit();
+  }
 
   [[gnu::noinline]] void begin_search(const State& root) {
     const BoundRank root_bound = compute_subtree_bound(space_, root);
@@ -157,11 +164,13 @@ class PruningVisitor {
     value_to_beat_ = best_value_.value.value_or(Values::get_worst_value());
     threshold_ = search_.get_pruning_rule().get_threshold(best_value_.value, last_value);
     record_pruned_bound();
-    BoundState& state = context_.get_bound_state();
-    if (const Value limit = Values::get_value(state.probe_limit);
-        threshold_ && Values::is_better(limit, *threshold_)) {
-      threshold_ = limit;
-      state.has_pruned_by_limit = true;
+    apply_probe_limit();
+  }
+
+  void apply_probe_limit() {
+    if (probe_limit_ != nullptr && threshold_ && Values::is_better(probe_limit_->value, *threshold_)) {
+      threshold_ = probe_limit_->value;
+      probe_limit_->has_pruned = true;
     }
   }
 
@@ -184,6 +193,7 @@ class PruningVisitor {
   std::optional<Value> threshold_;
   Value value_to_beat_{};  ///< A copy of `best_value_`, or the worst value.
   CachedBound<Value> cached_bound_;
+  ProbeLimit<Value>* probe_limit_ = nullptr;
 };
 
 }  // namespace lifeline::detail

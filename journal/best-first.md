@@ -1,0 +1,45 @@
+# Best-first search
+
+## Problem
+
+In depth-first order the proven bound stays near the root's until the search almost ends. The goal was to reach a given bound 10 times sooner on 16 workers than one thread with
+`std::priority_queue`, within a memory limit. All figures are for the flow shop ta021 with the objective limit 2296, single runs on a loaded host. A state has 400 bytes and takes 1 µs.
+
+## The queue
+
+Chunks already have priorities, and nodes already ask each other for earlier ones. So the queue is the node's chunks, with the bound as their priority. Chunks of single states would cost
+more than the states, so a worker collects children in a private heap, loads the best chunk whenever that precedes its heap, and cuts the heap into 32 quantiles or more at each publication.
+No encoding and no message has changed. Requests for earlier chunks keep a constant rate, where a depth-first search lets them decay.
+
+## Storing the frontier does not scale
+
+| Design | Bound | Cost |
+|---|---|---|
+| `std::priority_queue` | 2230; 2240 | 17 s and 9.8 M queued states; 36 s, 37 CPU-seconds and 12 GB |
+| A replicated queue of 128 MiB per node, then depth-first, 4 × 4 (commit 749475e) | 2217 | 12 s, and 130 M tasks |
+| The same with 1 GiB | No report in 12 s | The shards never had a moment without an uncommitted entry. |
+| Probes, one thread | 2230 | 7.7 CPU-seconds, 23 MB |
+| Probes, 4 × 4 on about 4 free cores | 2240; 2251 | 6 s; 10.4 s and 44 CPU-seconds |
+
+Each expansion queues up to 15 children, so a worker produces about 400 MB/s, all of which is replicated twice. The limit is reached within a second, and after that the best states have
+the largest subtrees, so the bound stalls. But a depth-first search with the threshold 2220 takes only 0.74 s. Recomputing the frontier is far cheaper than storing it.
+
+## Probes
+
+A probe is one step of iterative deepening on one queued state. It is the ordinary traversal with a tighter threshold, so a space that prunes by the threshold makes no child beyond it. A probe
+that ends in time returns the same state with a better bound. One that does not is wasted, and the state is expanded by one level. The timeout is the time in which a worker may add that
+expansion's bytes at 4 MB/s, and grows with the queue. Expensive states never reach 16 tasks in that time, so they are queued and not recomputed.
+
+The step of the threshold must make the work grow by a constant factor. A state has no field for the size of its last probe, so every 16th probe is repeated with the old threshold, and the
+step follows the ratio toward 2.5. The total is about four times the tasks of one search with the final threshold. Only the last probe of a state counts as tasks, so the task count of a fixed tree is exact.
+
+Three mistakes each filled the queue again:
+
+- Children stayed on the stack if their bound was no worse than the stack's. Below a probed state that is the whole probed region, whose frontier added 580 kB for each expansion.
+- A publication needs a state on the stack, and that state was then expanded without a probe: 7 kB for each publication.
+- A preemption of 4 ms ended probes with a timeout of 1 ms. A probe now also gets the tasks that fit into its time.
+
+## Dives
+
+The first design followed the best child to a leaf after one expansion in 16. That queued the siblings on the way, and needed its own state through publications. A dive is now a probe without a
+limit, which stores nothing and backtracks for as long as its time lasts.
