@@ -384,6 +384,15 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   if (summary && !is_other_run && !summary->has_directory_member && options_.is_original_directory) {
     run_lock_->acquire_lock();
   }
+  // An earlier answer would prove nothing, since the run may have ended meanwhile.
+  if (summary && !is_other_run && found_member_ && liveness_.is_contact_file_stale() &&
+      !run_lock_->is_verified()) {
+    return end_session(
+        SessionEnd::Reason::join_refused,
+        fmt::format("{} is not the directory that the running members write to, but seems to be a copy; "
+                    "give their directory as --job-dir, or use --seed",
+                    context_->get_directory().get_path().string()));
+  }
   if (summary && !is_other_run && node_.get_id() != NodeId::none) {
     start_watch_.on_writer_answer();
   }
@@ -638,12 +647,6 @@ Time RunSession::poll_joining(Time now) {
     end_session(SessionEnd::Reason::join_refused, *prober_.get_reachability_error());
   } else if (is_token_rejected && !has_started_node_) {
     end_session(SessionEnd::Reason::join_refused, prober_.get_last_failure());
-  } else if (found_member_ && liveness_.is_contact_file_stale()) {
-    end_session(
-        SessionEnd::Reason::join_refused,
-        fmt::format("{} is not the directory that the running members write to, but seems to be a copy; "
-                    "give their directory as --job-dir, or use --seed",
-                    context_->get_directory().get_path().string()));
   } else if (now >= deadline) {
     const std::optional<std::string>& write_error = liveness_.get_write_error();
     const std::string failure = write_error

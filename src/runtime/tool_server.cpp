@@ -204,13 +204,16 @@ Time ToolServer::poll(Time now) {
 RunSummary ToolServer::make_summary() {
   const ViewPointer view = node_->get_view();
   const JobDefinition& job = *node_->get_job();
+  // Without a quorum, the view may list a writer that has crashed.
+  const bool has_writer = context_->get_settings().has_shared_directory() ||
+                          (view->find_directory_holder() != nullptr && !node_->lacks_quorum());
   RunSummary summary{.run_number = job.run_number,
                      .run_nonce = job.get_run_nonce(job.run_number),
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_),
                      .program_fingerprint = job.fingerprints.program,
                      .problem_fingerprint = job.fingerprints.problem,
-                     .has_directory_member = view->find_directory_holder() != nullptr};
+                     .has_directory_member = has_writer};
   if (needs_stored_result(view->outcome)) {
     summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
   } else if (is_final_state(view->outcome.state)) {

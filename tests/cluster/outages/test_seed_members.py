@@ -161,6 +161,15 @@ def test_job_restarts_after_the_loss_of_most_voters(cluster, search, seed_addres
     search.finish_job(nodes[2:], run_count=2)
 
 
+def test_new_writer_resumes_the_job_beside_a_survivor_without_a_quorum(cluster, gated_job, seed_address):
+    *victims, survivor = start_gated_job(cluster, gated_job, seed_address)
+    cluster.kill_nodes(victims)
+    (writer,) = gated_job.start_nodes(1, "--listen", seed_address)
+    writer.wait_for_event("founded")
+    cluster.wait_for_members([writer, survivor])
+    gated_job.finish_job()
+
+
 @pytest.mark.parametrize("keeps_writer", [True, False])
 def test_work_survives_the_replacement_of_all_members_during_make_search(cluster, seed_address, keeps_writer):
     cluster.program = "saturating-search"
