@@ -43,7 +43,7 @@ With 32 nodes on those links, 8 got their notice at the peak. Single runs on a l
 |---|---|
 | Keys yield to the senders of large copies | One missed the notice; the others took 8.4 to 9.5 s. |
 | All keys, insertions and releases pause for any leaver's copy | Two missed it; 7.6 to 9.3 s. Log entries of 1.3 s were already queued, and task shards of up to 10 MB showed as empty. |
-| They pause only while a shard has fewer than two staying replicas. Uncommitted insertions are bounded, task shards show their size from 1 MiB, and R52's exit needs no large copy (chosen; not measured apart) | None missed it; all took 9.5 s. |
+| They pause only while a shard has fewer than two staying replicas. Uncommitted insertions are bounded, task shards show their size from 1 MiB, and R52's exit needs no large copy (chosen; not measured apart) | One of 23 missed it in three runs; 5.9 to 9.5 s. All its copies were waiting for more urgent ones, which R52's exit does not cover. |
 
 A pause for third copies is a loss: with 10 of 20 nodes leaving at 50 MB/s, it lasted 7.5 s, and the ordered copies left most links idle.
 
@@ -61,6 +61,7 @@ queue too full for a segment of 60 kB. Each row adds to the previous ones, and r
 | Pacing that shrinks only without a queue, by bytes, and with smaller bursts | 18 | 94 |
 | The confirmation uses the witnesses' round trips, which do not expire in between | 11 | 104 |
 | An acknowledgement that comes with data no longer hides a stalled connection, so it is dialed again | 0 | Unfinished at 100 |
+| The pacing as before (chosen), half as many keys, and no bound on insertions | 0 | 65 |
 
 I expected the pacing to be the cure, and it was a regression: commit 74871ec has it. Scheduling delays doubled an interval, and it rarely shrank again. On 25 machines a closure took 23.3 s instead of 8.3, and
 on 200 it did not finish in 55 s instead of 25. With 24 nodes on links of 50 MB/s, simultaneous runs on one host took 11.5 s before it, 17.9 s with it, and 10.9 s after its removal.

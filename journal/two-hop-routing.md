@@ -37,3 +37,15 @@ On those machines, 1.2 × 10^9 keys took 24.9 s, but the median node was done af
 checkpoints wait for their records, so R40 forbids its steals. The same kept one joiner without work for 10 s. Meanwhile the small flights of all idle nodes were half of the slow machines' packets.
 
 A partition now releases its surplus directly to a thief, which needs no checkpoint, and a stream holds a small block until its previous receipt.
+
+## Measurements
+
+Two hops have run only in the simulator's scenarios and random seeds, so their gain is not measured. Simultaneous single runs on one loaded host, against the commit before these changes:
+
+| Closure | Before | After |
+|---|---|---|
+| 24 nodes, 50 MB/s and 4,000 packets/s | 11.5 s | 10.9 s |
+| The same with two links at 30% | 26.3 s | 25.7 s |
+| 72 nodes, 20 MB/s and 2,000 packets/s | 15.7 s | 16.0 s |
+
+So the releases to thieves and the held blocks show no gain there.
