@@ -3,7 +3,7 @@
 ## Problem
 
 In depth-first order the proven bound stays near the root's until the search almost ends. The goal was to reach a given bound 10 times sooner on 16 workers than one thread with
-`std::priority_queue`, within a memory limit. All figures are for the flow shop ta021 with the objective limit 2296, single runs on a loaded host. A state has 400 bytes and takes 1 µs.
+`std::priority_queue`, within a memory limit. All figures are for the flow shop ta021 with the objective limit 2296, single runs on a loaded host, before the kernel was vectorized. A state has 400 bytes and takes 1 µs.
 
 ## The queue
 
