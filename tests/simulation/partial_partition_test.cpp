@@ -202,12 +202,20 @@ TEST_P(PartialPartition, LargeShardsServeOnSlowLinks) {
 
 TEST_P(PartialPartition, R152EvictedLeaversReturnAsLeavers) {
   const ProcessList nodes = start_run_with_clients(7);
-  const ProcessList holders{nodes[0], nodes[1], nodes[2]};
   get_faults().reclaim_processes(nodes);
   wait_until([&] { return get_view().has_final_snapshot(); });
+  // Shards move between the notices, and the voters may shrink. A majority of those must remain.
+  const auto shard = std::ranges::find_if(get_view().shards, [&](const ShardConfig& config) {
+    const auto voter_count =
+        std::ranges::count_if(config.replicas, [&](NodeId id) { return get_view().is_voter(id); });
+    return config.kind == ShardKind::objects && config.replicas.size() == 3 &&
+           2 * voter_count < std::ssize(get_view().voters);
+  });
+  ASSERT_NE(shard, get_view().shards.end());
+  const ProcessList holders = get_processes(shard->replicas);
   get_faults().isolate_processes(holders, 4s);
   wait_until([&] { return !get_view().list_frozen_holders().empty(); });
-  expect_return_as_leavers(*nodes[2]);
+  expect_return_as_leavers(*holders.back());
 }
 
 TEST_P(PartialPartition, R152HoldersWithANoticeAfterTheirEvictionReturnAsLeavers) {
