@@ -25,3 +25,17 @@ Single runs, with one worker on each two-core machine. The machines spend about 
 
 Samples of each machine show that the static closure does most of its work in 10 s, at 55 MB/s per node. For the next 12 s the median node sends 1 MB/s and is mostly idle, while a
 few still send at the full rate. Under churn, the slowest joiner got its first task after 10.3 s.
+
+## The second answer, at dd76f13
+
+That commit adds releases from partitions straight to thieves, slower pacing toward hot spots, reads without queries of the backups above 64 members, and a storage node on the first machine.
+Again single runs, on other machines, which were somewhat slower: the bushy tree reached 93.3%. No node was evicted.
+
+| Run | e558e40 | dd76f13 |
+|---|---|---|
+| Closure on 25 machines | 8.3 s | 23.3 s |
+| Closure on 200 machines | 24.9 s | No result in 55 s |
+| Closure with churn | 47 s | No result in 85 s |
+| Reference traffic: efficiency; median connections | 86.5%; 202 | 84.2%; 87 |
+
+No machine was saturated. On 200 machines, the median node sent 4 to 8 MB/s and was half idle. On 25, all but one slow machine were idle for the last 10 s.
