@@ -123,7 +123,8 @@ bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(No
   bool is_needed = view.is_voter(leaver);
   for (const ShardConfig& shard : view.shards) {
     if (shard.has_replica(leaver)) {
-      awaits_copy |= !shard.learners.empty();
+      // A large shard has no learner while more urgent copies use its nodes.
+      awaits_copy |= !shard.learners.empty() || shard.memory_bytes >= min_ordered_bytes;
       is_needed |= std::ranges::none_of(shard.replicas, [&](NodeId id) {
         return id != leaver && !view.find_member(id)->is_leaving && is_alive(id);
       });

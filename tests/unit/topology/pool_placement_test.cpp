@@ -4,6 +4,7 @@
 
 #include "../known_issue.hpp"
 #include "planned_cluster.hpp"
+#include "topology/copy_order.hpp"
 #include "topology/pool_directory.hpp"
 
 namespace lifeline::detail {
@@ -203,6 +204,16 @@ TEST_F(PoolPlacement, DirectoryFindsTheOneShardOfAHashAfterUnevenSplits) {
     ASSERT_EQ(directory.find_shard_index(root_hash, hash),
               std::ranges::find_if(directory.entries, is_match)->shard_index);
   }
+}
+
+TEST(LeaverExit, R52LeaverWhoseCopyAwaitsMoreUrgentOnesIsDispensable) {
+  const NodeId primary{1};
+  const NodeId leaver{2};
+  const View view{.members = {{.id = primary}, {.id = leaver, .is_leaving = true}},
+                  .voters = {primary},
+                  .shards = {{.replicas = {primary, leaver}, .memory_bytes = std::uint64_t{4} << 20U}}};
+  EXPECT_TRUE(is_dispensable(view, leaver, [](NodeId /*node*/) { return true; }));
+  EXPECT_FALSE(is_dispensable(view, leaver, [](NodeId /*node*/) { return false; }));
 }
 
 }  // namespace
