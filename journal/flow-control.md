@@ -45,6 +45,9 @@ With 32 nodes on those links, 8 got their notice at the peak. Single runs on a l
 | All keys, insertions and releases pause for any leaver's copy | Two missed it; 7.6 to 9.3 s. Log entries of 1.3 s were already queued, and task shards of up to 10 MB showed as empty. |
 | They pause only while a shard has fewer than two staying replicas. Uncommitted insertions are bounded, task shards show their size from 1 MiB, and R52's exit needs no large copy (chosen; not measured apart) | One of 23 missed it in three runs; 5.9 to 9.5 s. All its copies were waiting for more urgent ones, which R52's exit does not cover. |
 
+The bound on uncommitted insertions (commit cb4cdf8) was removed again: a closure with two of 24 links at 30% took 25.7 s with it, and 20.4 s without. R52's exit now covers waiting copies, and
+none of 15 leavers then missed its notice.
+
 A pause for third copies is a loss: with 10 of 20 nodes leaving at 50 MB/s, it lasted 7.5 s, and the ordered copies left most links idle.
 
 **Open.** Task shards of 5 MB on links of 2 MB/s (**simulated**): when five of 16 nodes left, one shard had no staying replica, and its copy missed the notice in three of three seeds. Its receiver was also

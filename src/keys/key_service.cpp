@@ -101,7 +101,8 @@ void KeyService::receive_batches(NodeId sender, KeyData data) {
 void KeyService::poll(Report& report) {
   // R53: keys cross every link, and each causes log entries, so they would take most of the capacity that the
   // leavers' copies need within the notice.
-  yields_to_handover_ |= has_urgent_handover_ && are_links_saturated();
+  yields_to_handover_ |=
+      has_urgent_handover_ && messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
   sender_.poll(report, has_rescue_copy_ || yields_to_handover_);
   if (servers_.empty()) {
     return;
@@ -110,34 +111,11 @@ void KeyService::poll(Report& report) {
     context_.trace_branch("keys_yield_to_handover");
     return;
   }
-  poll_servers();
+  for (auto& [id, server] : servers_) {
+    server.poll();
+  }
   send_receipts();
   release_tasks();
-}
-
-bool KeyService::are_links_saturated() const {
-  return messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
-}
-
-/// Limits the insertions, and the releases. Their log entries cannot yield to a copy once they are appended,
-/// and every commit of their shard waits behind them.
-std::ptrdiff_t KeyService::get_max_uncommitted_bytes() const {
-  return are_links_saturated()
-             ? static_cast<std::ptrdiff_t>(4 * messenger_.get_flow_control().get_window_size())
-             : PTRDIFF_MAX;
-}
-
-void KeyService::poll_servers() {
-  std::ptrdiff_t available_bytes = get_max_uncommitted_bytes();
-  for (auto& [id, server] : servers_) {
-    server.process_commits();
-    available_bytes -= static_cast<std::ptrdiff_t>(server.get_inserted_bytes());
-  }
-  visit_in_turn(servers_, last_inserting_partition_, [&](PartitionServer& server) {
-    const std::ptrdiff_t previous_bytes = available_bytes;
-    server.poll(available_bytes);
-    return available_bytes < previous_bytes;
-  });
 }
 
 void KeyService::send_receipts() {
@@ -167,7 +145,7 @@ void KeyService::release_tasks() {
     }
     return;
   }
-  const std::size_t target_count = count_target_chunks(self);
+  const std::size_t target_count = base_chunk_count + (chunks_per_worker * self.process.worker_count);
   std::size_t chunk_count = workers_.get_load().available_chunk_count;
   for (const auto& [id, server] : servers_) {
     chunk_count += server.get_uncommitted_chunk_count();
@@ -196,20 +174,6 @@ bool KeyService::release_surplus(ShardId thief) {
     return is_released = true;
   });
   return is_released;
-}
-
-std::size_t KeyService::count_target_chunks(const Member& self) const {
-  const std::size_t target_count = base_chunk_count + (chunks_per_worker * self.process.worker_count);
-  const Primary* own_shard = replication_.find_serving_primary(self.task_shard);
-  if (own_shard == nullptr) {
-    return target_count;
-  }
-  const Replica& replica = own_shard->get_replica();
-  const std::ptrdiff_t available_bytes =
-      get_max_uncommitted_bytes() - static_cast<std::ptrdiff_t>(replica.count_bytes_between(
-                                        replica.get_commit_index(), replica.get_last_index()));
-  return std::min(target_count,
-                  static_cast<std::size_t>(std::max<std::ptrdiff_t>(available_bytes, 0)) / record_block_size);
 }
 
 bool KeyService::is_idle() const {

@@ -37,12 +37,8 @@ class KeyService final : public SpawnTracker {
  private:
   void on_key_data(const Sender& sender, KeyData data);
   void receive_batches(NodeId sender, KeyData data);
-  [[nodiscard]] bool are_links_saturated() const;
-  [[nodiscard]] std::ptrdiff_t get_max_uncommitted_bytes() const;
-  void poll_servers();
   void send_receipts();
   void release_tasks();
-  [[nodiscard]] std::size_t count_target_chunks(const Member& self) const;
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -58,7 +54,6 @@ class KeyService final : public SpawnTracker {
   bool has_rescue_copy_ = false;
   bool has_urgent_handover_ = false;
   bool yields_to_handover_ = false;  ///< From the first sign of saturated links until those copies end.
-  ShardId last_inserting_partition_ = ShardId::none;
   ShardId last_released_partition_ = ShardId::none;
 };
 

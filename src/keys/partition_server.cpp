@@ -59,7 +59,7 @@ bool PartitionServer::can_append() const {
   return primary_.is_serving() && !primary_.is_congested();
 }
 
-void PartitionServer::poll(std::ptrdiff_t& available_bytes) {
+void PartitionServer::poll() {
   if (!can_append()) {
     return process_commits();
   }
@@ -75,9 +75,8 @@ void PartitionServer::poll(std::ptrdiff_t& available_bytes) {
   }
   strand_.run_completions();
   process_commits();
-  while (!queued_blocks_.empty() && open_insertion_count_ < max_open_insertion_count && available_bytes > 0) {
-    available_bytes -= static_cast<std::ptrdiff_t>(start_insertion(
-        std::clamp(static_cast<std::size_t>(available_bytes), piece_bytes, max_insertion_bytes)));
+  while (!queued_blocks_.empty() && open_insertion_count_ < max_open_insertion_count) {
+    start_insertion();
     process_commits();
   }
 }
@@ -103,32 +102,28 @@ void PartitionServer::restore_index() {
   }
 }
 
-/// Returns the size of the blocks that it has taken.
-std::size_t PartitionServer::start_insertion(std::size_t max_bytes) {
+void PartitionServer::start_insertion() {
   const auto insertion = std::make_shared<Insertion>();
-  for (; !queued_blocks_.empty() && insertion->byte_count < max_bytes; queued_blocks_.pop_front()) {
+  for (; !queued_blocks_.empty() && insertion->byte_count < max_insertion_bytes; queued_blocks_.pop_front()) {
     auto& [block, batch] = queued_blocks_.front();
     insertion->byte_count += block.bytes.size();
     insertion->blocks.push_back(std::move(block));
     insertion->batches.push_back(std::move(batch));
   }
   ++open_insertion_count_;
-  inserted_bytes_ += insertion->byte_count;
   auto insert_blocks = [index = index_, insertion] {
     insertion->blocks = index->insert_blocks(insertion->blocks);
   };
   if (posted_insertion_count_ == 0 && strand_.is_idle() &&
       index_->is_quick_insertion(insertion->byte_count)) {
     insert_blocks();
-    append_winners(insertion);
-    return insertion->byte_count;
+    return append_winners(insertion);
   }
   ++posted_insertion_count_;
   strand_.post_operation(std::move(insert_blocks), insertion->byte_count, [this, insertion] {
     --posted_insertion_count_;
     append_winners(insertion);
   });
-  return insertion->byte_count;
 }
 
 void PartitionServer::append_winners(std::shared_ptr<Insertion> insertion) {
@@ -149,7 +144,6 @@ void PartitionServer::process_commits() {
     if (entry.insertion) {
       --open_insertion_count_;
       open_bytes_ -= entry.insertion->byte_count;
-      inserted_bytes_ -= entry.insertion->byte_count;
       for (const std::shared_ptr<MessageProgress>& batch : entry.insertion->batches) {
         if (const auto stream = streams_.find(batch->sender); stream != streams_.end()) {
           ++stream->second.receipt.received;

@@ -42,10 +42,7 @@ class PartitionServer {
   std::optional<KeyStreamReceipt> take_receipt(NodeId sender);
 
   void remove_departed_senders(const View& view);
-  void process_commits();
-
-  /// Starts insertions while `available_bytes` is positive, and subtracts their sizes.
-  void poll(std::ptrdiff_t& available_bytes);
+  void poll();
 
   /// Whether a task is pending, and fewer than `max_outbox_size` releases are unacknowledged.
   [[nodiscard]] bool can_release(std::size_t max_outbox_size) const;
@@ -58,9 +55,6 @@ class PartitionServer {
 
   /// The size of the blocks that are added and not committed.
   [[nodiscard]] std::size_t get_open_bytes() const { return open_bytes_; }
-
-  /// The part of get_open_bytes() whose insertion has started.
-  [[nodiscard]] std::size_t get_inserted_bytes() const { return inserted_bytes_; }
 
   [[nodiscard]] bool is_idle() const;
 
@@ -86,8 +80,9 @@ class PartitionServer {
 
   [[nodiscard]] bool can_append() const;
   void restore_index();
-  std::size_t start_insertion(std::size_t max_bytes);
+  void start_insertion();
   void append_winners(std::shared_ptr<Insertion> insertion);
+  void process_commits();
   void submit_command(KeyCommand command);
 
   MemberContext& context_;
@@ -102,7 +97,6 @@ class PartitionServer {
   std::size_t posted_insertion_count_ = 0;  ///< Of those, not yet appended.
   std::deque<OpenEntry> open_entries_;
   std::size_t open_bytes_ = 0;
-  std::size_t inserted_bytes_ = 0;
   std::size_t uncommitted_chunk_count_ = 0;
 };
 
