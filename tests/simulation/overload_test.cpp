@@ -162,8 +162,9 @@ TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
 }
 
 TEST_P(Overload, R53LeaversOfASaturatingClosureExitWithinTheirNotice) {
-  start_saturating_closure(3000, {.bytes_per_second = 2e6, .segments_per_second = 1000});
+  start_saturating_closure(15'000, {.bytes_per_second = 2e6, .segments_per_second = 1000});
   get_cluster().run_for(3s);
+  ASSERT_EQ(get_view().outcome.state, RunState::running);
   ProcessList leavers = get_processes(get_config(get_task_shard(*get_non_voters().front())).replicas);
   leavers.resize(2);
   get_faults().reclaim_processes(leavers);

@@ -12,24 +12,44 @@ bool is_sanitized() {
   return std::getenv("LIFELINE_SANITIZER") != nullptr;  // NOLINT(concurrency-mt-unsafe): nothing sets it.
 }
 
+/// An open bug, with the start of its failure message.
+struct KnownIssue {
+  std::string_view failure_prefix;
+  std::string_view description;
+};
+
+constexpr KnownIssue starved_client{
+    "client liveness", "a client's calls on a contended object advance by one snapshot at a time"};
+constexpr KnownIssue repeated_moves{"liveness: shard", "a shard moves over 16 times among the same members"};
+
+/// The last statement of a sweep. Only the seeds of `known_issues` may fail, each by its issue.
+void expect_only_known_failures(SweepSummary summary,
+                                const std::map<std::uint64_t, KnownIssue>& known_issues) {
+  std::string descriptions;
+  for (const auto& [seed, issue] : known_issues) {
+    const auto failure = summary.failures.find(seed);
+    if (failure != summary.failures.end() && failure->second.starts_with(issue.failure_prefix)) {
+      summary.failures.erase(failure);
+      descriptions.append(issue.description).append(". ");
+    }
+  }
+  ASSERT_TRUE(summary.failures.empty()) << format_summary(summary);
+  if (!descriptions.empty()) {
+    expect_known_issue(true, descriptions);
+  }
+}
+
 /// The parameter selects a block of consecutive seeds.
 using RandomSeeds = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(RandomSeeds, PassAllChecks) {
   const std::uint64_t seed_count = is_sanitized() ? 30 : 400;
-  SweepSummary summary = sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
-                                     [](std::uint64_t seed) { return run_random_simulation(seed); });
-  const bool has_starved_client =
-      std::erase_if(summary.failures, [](const auto& entry) {
-        return (entry.first == 48 || entry.first == 3072) && entry.second.starts_with("client liveness");
-      }) > 0;
-  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+  const SweepSummary summary = sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
+                                           [](std::uint64_t seed) { return run_random_simulation(seed); });
   // A generator whose runs mostly end early would test little.
   EXPECT_GT(summary.single_run_count * 2, seed_count);
   EXPECT_TRUE(summary.branch_seed_counts.contains("coordinator_takeover"));
-  if (has_starved_client) {
-    expect_known_issue(true, "a client's calls on a contended object advance by one snapshot at a time");
-  }
+  expect_only_known_failures(summary, {});
 }
 
 INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
@@ -42,8 +62,8 @@ TEST_P(OverlappingFaults, CauseNoAvoidableLoss) {
   const SweepSummary summary =
       sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
                   [](std::uint64_t seed) { return run_random_simulation(seed, {.has_overlaps = true}); });
-  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("leaver_awaits_remaining_replica"));
+  expect_only_known_failures(summary, {});
 }
 
 INSTANTIATE_TEST_SUITE_P(Blocks, OverlappingFaults, testing::Range<std::uint64_t>(0, 4));
@@ -56,8 +76,8 @@ TEST_P(KillsOfAllNodes, TakeBackNoReply) {
   const SweepSummary summary =
       sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
                   [](std::uint64_t seed) { return run_random_simulation(seed, {.has_kills = true}); });
-  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("client_log_replayed"));
+  expect_only_known_failures(summary, {});
 }
 
 TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
