@@ -38,4 +38,5 @@ Again single runs, on other machines, which were somewhat slower: the bushy tree
 | Closure with churn | 47 s | No result in 85 s |
 | Reference traffic: efficiency; median connections | 86.5%; 202 | 84.2%; 87 |
 
-No machine was saturated. On 200 machines, the median node sent 4 to 8 MB/s and was half idle. On 25, all but one slow machine were idle for the last 10 s.
+No machine was saturated. On 200 machines, the median node sent 4 to 8 MB/s and was half idle. On 25, all but one slow machine were idle for the last 10 s. The cause was the slower pacing, which
+is reverted: with 24 nodes on limited links of one host, e558e40 took 11.5 s, dd76f13 17.9 s, and the reverted code 10.9 s. The next question is whether that holds on the machines.

@@ -68,3 +68,9 @@ queue too full for a segment of 60 kB. Each row adds to the previous ones, and r
 
 I expected the pacing to be the cure, and it was a regression: commit 74871ec has it. Scheduling delays doubled an interval, and it rarely shrank again. On 25 machines a closure took 23.3 s instead of 8.3, and
 on 200 it did not finish in 55 s instead of 25. With 24 nodes on links of 50 MB/s, simultaneous runs on one host took 11.5 s before it, 17.9 s with it, and 10.9 s after its removal.
+
+## The scenario of leavers lost its premise
+
+The simulated links were limited only from 1.1 s on, and the keys start at 1 s. With faster pacing, the closure passed through that gap, and ended before the notices. The
+scenario now limits the links from the start. Its leavers then exit only at 95% of their notice, with their copies incomplete. With 15,000 keys and the old set-up, both leavers
+of one seed in three missed the notice, with task shards of 4.5 MB on links of 2 MB/s. That belongs to the known issue of leaves on saturated links.

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 volatile std::uint64_t static_index = 0;
 std::uint64_t modulus = 1;  ///< make_search sets it, and `combine` needs it.
+std::atomic<std::uint64_t> combine_scratch = 0;
 std::atomic<bool> is_tick_requested = false;
 
 struct ProcessSearch {
@@ -46,7 +47,12 @@ struct ProcessSearch {
     std::uint64_t index_sum = 0;
 
     void combine(const Result& other) {
-      leaf_count += other.leaf_count;
+      static const bool uses_scratch = std::getenv("COMBINE_SCRATCH") != nullptr;
+      if (uses_scratch) {
+        combine_scratch = other.leaf_count;
+        std::this_thread::sleep_for(other.leaf_count > 1 ? 20ms : 0ms);
+      }
+      leaf_count += uses_scratch ? combine_scratch.load() : other.leaf_count;
       index_sum = (index_sum + other.index_sum) % modulus;
     }
   };

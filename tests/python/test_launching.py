@@ -155,6 +155,15 @@ def test_nodes_get_the_variables_that_the_caller_has_changed_in_its_modules(tmp_
         lifeline.run(Calls(add_parameters), workers=1, job_dir=tmp_path / "job")
 
 
+@pytest.mark.xfail(reason="nodes get only the plain data of a module", raises=AssertionError, strict=True)
+def test_nodes_get_a_function_that_the_caller_has_replaced_in_its_module(tmp_path, monkeypatch):
+    (tmp_path / "scaling.py").write_text("def get_scale():\n    return 1\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    scaling = __import__("scaling")
+    scaling.get_scale = lambda: 7
+    assert lifeline.run(Calls(lambda _, context: context.add(scaling.get_scale())), workers=1).result == 7
+
+
 def test_changed_container_reaches_default_arguments_and_spares_its_other_names(tmp_path, monkeypatch):
     (tmp_path / "settings.py").write_text(
         "import numpy\nOPTIONS = {'scale': 1, 'weights': numpy.ones(1)}\nSIZES = DEFAULT_SIZES = [1]\n"

@@ -162,7 +162,9 @@ TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
 }
 
 TEST_P(Overload, R53LeaversOfASaturatingClosureExitWithinTheirNotice) {
-  start_saturating_closure(15'000, {.bytes_per_second = 2e6, .segments_per_second = 1000});
+  const LinkCapacity capacity{.bytes_per_second = 2e6, .segments_per_second = 1000};
+  get_settings().network.link_capacity = capacity;  // Or most keys could pass while the nodes start.
+  start_saturating_closure(3000, capacity);
   get_cluster().run_for(3s);
   ASSERT_EQ(get_view().outcome.state, RunState::running);
   ProcessList leavers = get_processes(get_config(get_task_shard(*get_non_voters().front())).replicas);

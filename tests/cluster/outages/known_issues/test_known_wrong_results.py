@@ -100,3 +100,12 @@ def test_nodes_with_a_thread_limit_report_the_result(cluster):
     poll_condition(lambda: not founder.is_running(), 60)
     assert_promise(founder.get_exit_code() == 0, founder.read_stderr())
     assert founder.read_stdout().strip() == str(task_count)
+
+
+@mark_known_issue("the node of worker processes runs combine on several threads", False)
+def test_combine_with_static_scratch_memory_is_exact_with_worker_processes(cluster):
+    cluster.program = "process-search"
+    cluster.command_prefix = ["env", "COMBINE_SCRATCH=1"] if HAS_TRIGGER else []
+    cluster.start_nodes(3, 14, "--leaf-us", 500, worker_count=2)
+    leaf_count = cluster.wait_for_result()["result"]["sums"]["leaf_count"]
+    assert_promise(leaf_count == 2**14, leaf_count)
