@@ -22,8 +22,8 @@ class Solver : CaDiCaL::ClauseIterator {
     solver_.traverse_clauses(*this);
     variables_.resize(variable_count);
     std::iota(variables_.begin(), variables_.end(), 1);
-    std::ranges::stable_sort(variables_, std::greater(),
-                             [this](int variable) { return occurrence_counts_[variable]; });
+    std::ranges::sort(variables_, std::greater(),
+                      [this](int variable) { return std::pair(occurrence_counts_[variable], -variable); });
   }
 
   /// Returns whether `cube` has a model, or nothing if the solver reaches the limit or is told to stop.

@@ -59,7 +59,11 @@ ObjectAddress make_address(BytesView name, std::uint64_t seed) {
   return {.id_high = hash.high64 | 1U, .id_low = static_cast<std::uint32_t>(hash.low64)};
 }
 
-[[gnu::flatten]] ObjectKey make_entry_key(const ObjectAddress& table, BytesView key) {
+#ifndef __SANITIZE_ADDRESS__  // GCC 12 takes over 25 minutes to analyze the instrumented hash function
+                              // inline.
+[[gnu::flatten]]
+#endif
+ObjectKey make_entry_key(const ObjectAddress& table, BytesView key) {
   if (table.id_high == 0) {
     throw_object_error(CallStatus::null_reference);
   }

@@ -58,9 +58,11 @@ def start_stalled_leave(cluster, nodes):
     """Return a leaving node, and its paused backup neighbors, without which its handover cannot complete."""
     members = cluster.wait_for_stable_members(nodes)["nodes"]
     candidates = {member["id"]: member for member in members if not member["is_coordinator"]}
-    member = candidates[max(candidates)]
-    leaving_node = cluster.get_node(member)
-    neighbor_ids = set(member["backup_neighbors"]) & set(candidates)
+    # The coordinator is never paused, and a leaver whose staying replica answers may exit.
+    neighbors = {node_id: set(member["backup_neighbors"]) for node_id, member in candidates.items()}
+    leaver_id = max(candidates, key=lambda node_id: (neighbors[node_id] <= set(candidates), node_id))
+    leaving_node = cluster.get_node(candidates[leaver_id])
+    neighbor_ids = neighbors[leaver_id] & set(candidates)
     paused_nodes = [cluster.get_node(candidates[node_id]) for node_id in neighbor_ids]
     cluster.signal_nodes(paused_nodes, signal.SIGSTOP)
     cluster.signal_nodes([leaving_node], signal.SIGTERM)
