@@ -13,7 +13,10 @@ lifeline_add_program(shortest_tour NO_INSTALL SOURCES shortest_tour.cpp DEPENDS 
 
 include(CheckLanguage)
 check_language(Fortran)
-if(CMAKE_Fortran_COMPILER AND NOT LIFELINE_SANITIZERS)  # Its sanitizer runtime may differ from that of C++.
+get_filename_component(fortran_compiler_directory "${CMAKE_Fortran_COMPILER}" DIRECTORY)
+get_filename_component(cxx_compiler_directory "${CMAKE_CXX_COMPILER}" DIRECTORY)
+# The runtime libraries of another toolchain, or of its sanitizers, may not link with those of C++.
+if(fortran_compiler_directory STREQUAL cxx_compiler_directory AND NOT LIFELINE_SANITIZERS)
   enable_language(Fortran)
   add_library(low_autocorrelation_energy OBJECT EXCLUDE_FROM_ALL low_autocorrelation.f90)
   set_target_properties(low_autocorrelation_energy PROPERTIES EXPORT_COMPILE_COMMANDS OFF)  # For clang-tidy.

@@ -60,7 +60,8 @@ void SnapshotService::schedule_next_snapshot() {
   const Duration duration = now - start_time_;
   const Time earliest_time = now + duration;
   // A single long snapshot has probably waited for a silent node, which must not delay clients twice.
-  early_start_time_ = now + std::min(duration, std::exchange(previous_duration_, duration) * 3 / 2);
+  const Duration shorter_duration = std::min(duration, std::exchange(previous_duration_, duration));
+  early_start_time_ = now + std::min(duration, shorter_duration * 3 / 2);
   failure_count_ = context_.get_view().recovery.is_snapshot_failing() ? failure_count_ + 1 : 0;
   if (failure_count_ > 0) {
     const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
