@@ -40,3 +40,34 @@ Again single runs, on other machines, which were somewhat slower: the bushy tree
 
 No machine was saturated. On 200 machines, the median node sent 4 to 8 MB/s and was half idle. On 25, all but one slow machine were idle for the last 10 s. The cause was the slower pacing, which
 is reverted: with 24 nodes on limited links of one host, e558e40 took 11.5 s, dd76f13 17.9 s, and the reverted code 10.9 s. The next question is whether that holds on the machines.
+
+## The third answer, at 7b726c8
+
+Single runs. No node was evicted, and no leaver was killed.
+
+| Run | e558e40 | 7b726c8 |
+|---|---|---|
+| Closure on 25 machines | 8.3 s | 15.3 s |
+| Closure on 200 machines | 24.9 s | 25.6 s |
+| Closure with churn | 47 s | No result in 85 s |
+| Reference traffic on 25 machines | 22.3 s | No result in 28 s |
+
+So the static closure has recovered, but direct releases to thieves did not remove its tail: after 16 s, only a few nodes still send much. The machines differ between the runs, which
+confounds the comparison on 25 of them.
+
+The run with churn is a regression or a tipping point, and its cause is not traced. The state grows to about 23 GB, and from the second step on, single nodes send 100 to 185 MB/s of copies while the
+median node is half idle. 53 of 150 leavers were still there at 75% of their notice. Keys now yield to the copies of leavers, which is the first suspect: a slower search meets more steps, each with
+more state to copy. The periodic snapshot failed without writing, since the first machine's disk was too small.
+
+## The same commit on one idle host
+
+Seconds, as the median and range of three alternating runs on 32 vCPUs. The answers were not checked, only the exit codes. The candidate is 3% to 10% slower in the medians, and all
+ranges overlap. Position-independent code is an unmeasured suspect.
+
+| Run | Release 0.3.0 | 7b726c8 |
+|---|---|---|
+| Geometric UTS of depth 15, 4 × 4 | 7.60 (7.45 to 8.19) | 8.33 (7.60 to 8.42) |
+| T3L, 16 × 1 | 0.385 (0.377 to 0.399) | 0.399 (0.376 to 0.424) |
+| Closure of 10^8 states, 4 × 4 | 4.32 (4.30 to 4.47) | 4.55 (4.34 to 4.73) |
+| The same, 2 × 16 | 6.33 (5.98 to 6.49) | 6.55 (6.42 to 6.92) |
+| 500 rounds, 4 × 4 | 5.00 (4.92 to 5.25) | 5.36 (5.22 to 5.79) |
