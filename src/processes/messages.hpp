@@ -159,7 +159,7 @@ struct BagReply {
   std::optional<BagOutput> output{};
 };
 
-// From a worker to the node, while it serves a request. Each but StartCall gets an ObjectReply.
+// From a worker to the node, while it serves a request. Each but StartCall gets an ProxyReply.
 
 /// The fields that a caller sets in a Call.
 struct StartCall {
@@ -206,7 +206,7 @@ struct CompletedCall {
   Bytes result;
 };
 
-struct ObjectReply {
+struct ProxyReply {
   std::vector<CompletedCall> calls{};
   std::uint64_t cell_index = 0;  ///< For LoadBound.
   Bytes record{};                ///< For ReadRecord.

@@ -17,10 +17,10 @@ thread_local const Bytes* current_empty_record = nullptr;
 
 }  // namespace
 
-std::optional<ObjectReply> ObjectProxy::serve_request(ObjectRequest request) {
+std::optional<ProxyReply> ObjectProxy::serve_request(ObjectRequest request) {
   check_invariant(access_ != nullptr, "only a bag with a service uses objects");
   return std::visit(
-      [this]<typename Request>(Request& content) -> std::optional<ObjectReply> {
+      [this]<typename Request>(Request& content) -> std::optional<ProxyReply> {
         if constexpr (std::is_same_v<Request, StartCall>) {
           start_call(std::move(content));
           return std::nullopt;
@@ -29,9 +29,9 @@ std::optional<ObjectReply> ObjectProxy::serve_request(ObjectRequest request) {
             return make_reply(content);
           } catch (const ObjectError& error) {  // These are the two errors of a cached record.
             const bool is_cancelled = error.get_name() == get_status_name(CallStatus::cancelled);
-            return ObjectReply{.status = is_cancelled ? CallStatus::cancelled : CallStatus::type_mismatch};
+            return ProxyReply{.status = is_cancelled ? CallStatus::cancelled : CallStatus::type_mismatch};
           } catch (...) {
-            return ObjectReply{.exception_message = describe_current_exception()};
+            return ProxyReply{.exception_message = describe_current_exception()};
           }
         }
       },
@@ -59,8 +59,8 @@ void ObjectProxy::start_call(StartCall request) {
 }
 
 /// The reply also has the calls that are complete at the front, so a batch of calls needs few round trips.
-ObjectReply ObjectProxy::make_reply(const AwaitCall& request) {
-  ObjectReply reply;
+ProxyReply ObjectProxy::make_reply(const AwaitCall& request) {
+  ProxyReply reply;
   const auto take_if_done = [&](auto entry) {
     Call& call = *entry->second;
     if (call.is_done == 0) {
@@ -80,7 +80,7 @@ ObjectReply ObjectProxy::make_reply(const AwaitCall& request) {
   return reply;
 }
 
-ObjectReply ObjectProxy::make_reply(const LoadBound& request) {
+ProxyReply ObjectProxy::make_reply(const LoadBound& request) {
   current_empty_record = &request.empty_record;
   const BoundCell* const source =
       access_->load_bound(request.address, request.type, [] { return *current_empty_record; });
@@ -92,13 +92,13 @@ ObjectReply ObjectProxy::make_reply(const LoadBound& request) {
   return {.cell_index = entry->second};
 }
 
-ObjectReply ObjectProxy::make_reply(const ReadRecord& request) {
+ProxyReply ObjectProxy::make_reply(const ReadRecord& request) {
   Bytes record = access_->get_cached_record(request.address, request.scope);
   update_cell_of(request.address);
   return {.record = std::move(record)};
 }
 
-ObjectReply ObjectProxy::make_reply(const ProposeRecord& request) {
+ProxyReply ObjectProxy::make_reply(const ProposeRecord& request) {
   has_changed_objects_ = true;
   access_->propose_record(request.address, request.type, request.record);
   update_cell_of(request.address);

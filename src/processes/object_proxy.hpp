@@ -16,7 +16,7 @@ class ObjectProxy {
   ObjectProxy(ObjectAccess* access, SharedBoundCells& cells) : access_(access), cells_(&cells) {}
 
   /// Returns nothing for a request that has no reply.
-  std::optional<ObjectReply> serve_request(ObjectRequest request);
+  std::optional<ProxyReply> serve_request(ObjectRequest request);
 
   /// Copies the node's bounds to the process. A cell that lags only prunes less, so of many records, each
   /// call takes the next part.
@@ -33,10 +33,10 @@ class ObjectProxy {
 
  private:
   void start_call(StartCall request);
-  ObjectReply make_reply(const AwaitCall& request);
-  ObjectReply make_reply(const LoadBound& request);
-  ObjectReply make_reply(const ReadRecord& request);
-  ObjectReply make_reply(const ProposeRecord& request);
+  ProxyReply make_reply(const AwaitCall& request);
+  ProxyReply make_reply(const LoadBound& request);
+  ProxyReply make_reply(const ReadRecord& request);
+  ProxyReply make_reply(const ProposeRecord& request);
   void update_cell(std::size_t index);
   void update_cell_of(const ObjectAddress& address);
 

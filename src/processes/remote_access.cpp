@@ -97,11 +97,11 @@ const CacheHandle* RemoteAccess::load_cache(ObjectAddress address, const void* t
   return WorkerAccess::load_cache(address, type, own_layout);
 }
 
-ObjectReply RemoteAccess::ask_node(ObjectRequest request) {
-  ObjectReply reply;
+ProxyReply RemoteAccess::ask_node(ObjectRequest request) {
+  ProxyReply reply;
   try {
     connection_->send_message(std::move(request));
-    reply = connection_->get_channel().receive_message<ObjectReply>();
+    reply = connection_->get_channel().receive_message<ProxyReply>();
   } catch (
       const ChannelClosed&) {  // It must not unwind a task, which could catch it or wait in a destructor.
     connection_->exit_normally();

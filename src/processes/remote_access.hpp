@@ -30,7 +30,7 @@ class RemoteAccess final : public WorkerAccess {
   void await_call(const Call& call, bool is_blocking);
 
   /// Throws the exception that the request has caused in the node.
-  ObjectReply ask_node(ObjectRequest request);
+  ProxyReply ask_node(ObjectRequest request);
 
   NodeConnection* connection_;
   SharedBoundCells cells_;

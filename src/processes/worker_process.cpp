@@ -81,7 +81,7 @@ ChildMessage::Content WorkerProcess::receive_reply(ObjectProxy* objects,
       return std::move(content);
     }
     check_invariant(objects != nullptr, "only a bag uses objects");
-    if (const std::optional<ObjectReply> reply = objects->serve_request(std::move(*request))) {
+    if (const std::optional<ProxyReply> reply = objects->serve_request(std::move(*request))) {
       channel_->send_message(*reply);
     }
     if (const Time now = get_monotonic_time(); now >= poll_time) {
