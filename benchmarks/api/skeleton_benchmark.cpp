@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "move_spaces.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 #include "recursions.hpp"
 #include "workers/worker_pool.hpp"
 

@@ -1,7 +1,7 @@
 #include "checkers/liveness_checker.hpp"
 
 #include "core/check.hpp"
-#include "objects/routing_table.hpp"
+#include "object_store/routing_table.hpp"
 #include "topology/shard_loading.hpp"
 
 namespace lifeline::detail::simulator {
@@ -55,7 +55,8 @@ void LivenessChecker::on_end(const Process& process) {
 void LivenessChecker::on_view(const View& view) {
   check_move_counts(view);
   const bool was_waiting = is_waiting_for_disk_;
-  is_waiting_for_disk_ = view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
+  is_waiting_for_disk_ =
+      view.is_saving_leave_snapshot() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
   if (was_waiting != is_waiting_for_disk_ || needs_joiner_) {
     disk_wait_end_time_ = cluster_->get_time();
   }

@@ -115,7 +115,7 @@ bool LossChecker::depends_on_crashed_processes(const View& view) const {
          std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
            return !shard.is_unloaded && !shard.is_pending &&
                   std::ranges::all_of(shard.replicas, has_crashed, get_nonce) &&
-                  std::ranges::all_of(shard.frozen_holders, has_crashed);
+                  std::ranges::all_of(shard.evicted_replicas, has_crashed);
          });
 }
 

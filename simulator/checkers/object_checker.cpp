@@ -1,7 +1,7 @@
 #include "checkers/object_checker.hpp"
 
 #include "core/check.hpp"
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {

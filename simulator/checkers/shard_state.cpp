@@ -4,7 +4,7 @@
 #include "keys/key_machine.hpp"
 #include "lifeline/detail/codec.hpp"
 #include "model/model_keys.hpp"
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 #include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
 

@@ -273,7 +273,7 @@ void Process::finish_step() {
   if (node_->get_exit()) {
     terminate(ProcessState::exited, CloseMode::reset);
   } else {
-    follow_result_duty();
+    follow_result_writer_role();
     schedule_timer();
   }
 }
@@ -284,26 +284,28 @@ void Process::charge_view(Duration cpu_time_per_entry) {
       get_endpoint(), cpu_time_per_entry * (std::ssize(view.members) + std::ssize(view.shards)));
 }
 
-void Process::follow_result_duty() {
-  if (id_ == NodeId::none || has_ended_result_duty_ || !is_final_state(node_->get_view()->outcome.state)) {
+void Process::follow_result_writer_role() {
+  if (id_ == NodeId::none || has_ended_result_writer_role_ ||
+      !is_final_state(node_->get_view()->outcome.state)) {
     return;
   }
-  const ResultDuty duty = node_->get_result_duty();
+  const ResultWriterRole role = node_->get_result_writer_role();
   const bool is_stored = spec_.has_shared_directory ? cluster_->is_result_stored() : has_own_result_;
-  if (is_stored || duty.kind == ResultDuty::Kind::lost) {
-    has_ended_result_duty_ = true;
-    node_->end_result_duty(is_stored);
+  if (is_stored || role.kind == ResultWriterRole::Kind::lost) {
+    has_ended_result_writer_role_ = true;
+    node_->end_result_writer_role(is_stored);
     poll_time_ = cluster_->get_time();
-  } else if (duty.kind == ResultDuty::Kind::store && !std::exchange(history_.has_begun_result_write, true)) {
+  } else if (role.kind == ResultWriterRole::Kind::store &&
+             !std::exchange(history_.has_begun_result_write, true)) {
     check_property(node_->get_view()->outcome.state != RunState::finished ||
                        node_->get_view()->is_round_finished ||
-                       duty.text == SharedBytes(cluster_->get_settings().workload.get_expected_result()),
+                       role.text == SharedBytes(cluster_->get_settings().workload.get_expected_result()),
                    "exact result", "p{} stores another result than the expected one", index_);
     cluster_->get_events().schedule_after(cluster_->get_settings().result_write_time, [this] {
       apply_input([this](Node& node) {
         if (cluster_->get_settings().is_result_disk_full) {
-          has_ended_result_duty_ = true;
-          node.end_result_duty(false);
+          has_ended_result_writer_role_ = true;
+          node.end_result_writer_role(false);
         } else if (spec_.has_shared_directory) {
           cluster_->store_result();
         } else {

@@ -108,7 +108,7 @@ class Process final : public Environment, public NetworkListener {
   void poll_node();
   void finish_step();
   void charge_view(Duration cpu_time_per_entry);
-  void follow_result_duty();
+  void follow_result_writer_role();
   void update_thread_times();
   [[nodiscard]] Time get_worker_event_time() const;
   void schedule_timer();
@@ -121,7 +121,7 @@ class Process final : public Environment, public NetworkListener {
   Duration clock_offset_;
   ProcessState state_ = ProcessState::running;
   ProcessHistory history_;
-  bool has_ended_result_duty_ = false;
+  bool has_ended_result_writer_role_ = false;
   bool has_own_result_ = false;  ///< In a directory that is not shared.
   NodeId id_ = NodeId::none;
   ModelApplication application_;

@@ -21,7 +21,7 @@ std::string describe_shard(const ShardConfig& shard) {
   for (const Learner& learner : shard.learners) {
     text += fmt::format(" +n{}", to_number(learner.node));
   }
-  for (const ProcessNonce holder : shard.frozen_holders) {
+  for (const ProcessNonce holder : shard.evicted_replicas) {
     text += fmt::format(" frozen:p{}", to_number(holder) - 1);
   }
   return text + (shard.is_pending ? " pending]" : "]");

@@ -7,8 +7,8 @@
 #include "core/random.hpp"
 #include "lifeline/global_ref.hpp"
 #include "model/workload.hpp"
+#include "object_access/worker_access.hpp"
 #include "objects/gateway.hpp"
-#include "objects/worker_access.hpp"
 
 namespace lifeline::detail::simulator {
 

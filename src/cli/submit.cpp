@@ -80,7 +80,7 @@ bool may_need_stopped_nodes(const JobDirectory& directory) {
       std::ranges::transform(run->view.members, std::back_inserter(addresses),
                              [](const Member& member) { return member.process.address; });
       return std::ranges::any_of(run->view.shards,
-                                 [](const ShardConfig& shard) { return !shard.frozen_holders.empty(); }) ||
+                                 [](const ShardConfig& shard) { return !shard.evicted_replicas.empty(); }) ||
              client.ask_members(addresses, SummaryRequest{}, member_query_timeout).size() < addresses.size();
     }
   } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): a restart repeats only tasks.

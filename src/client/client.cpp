@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "client/object_connection.hpp"
-#include "objects/call_window.hpp"
-#include "objects/object_names.hpp"
-#include "objects/spin_waiter.hpp"
-#include "objects/type_registry.hpp"
+#include "object_access/call_window.hpp"
+#include "object_access/spin_waiter.hpp"
+#include "object_store/object_names.hpp"
+#include "object_store/type_registry.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline {

@@ -48,7 +48,7 @@ KeyService::KeyService(MemberContext& context, Messenger& messenger, Replication
 void KeyService::on_view() {
   const View& view = context_.get_view();
   sender_.on_view();
-  has_rescue_copy_ = !find_rescue_nodes(view).empty();
+  has_priority_copy_ = !find_priority_copy_nodes(view).empty();
   has_urgent_handover_ = has_urgent_handover(view);
   yields_to_handover_ &= has_urgent_handover_;
   has_unavailable_partition_ = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
@@ -103,7 +103,7 @@ void KeyService::poll(Report& report) {
   // leavers' copies need within the notice.
   yields_to_handover_ |=
       has_urgent_handover_ && messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
-  sender_.poll(report, has_rescue_copy_ || yields_to_handover_);
+  sender_.poll(report, has_priority_copy_ || yields_to_handover_);
   if (servers_.empty()) {
     return;
   }

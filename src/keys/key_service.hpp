@@ -51,7 +51,7 @@ class KeyService final : public SpawnTracker {
   std::set<NodeId> senders_due_receipts_;
   bool has_unavailable_partition_ = false;
   bool is_supplied_ = false;  ///< Whether the workers needed no further release in the latest poll.
-  bool has_rescue_copy_ = false;
+  bool has_priority_copy_ = false;
   bool has_urgent_handover_ = false;
   bool yields_to_handover_ = false;  ///< From the first sign of saturated links until those copies end.
   ShardId last_released_partition_ = ShardId::none;

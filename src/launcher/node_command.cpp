@@ -8,7 +8,7 @@
 #include <thread>
 #include <utility>
 
-#include "objects/object_names.hpp"
+#include "object_store/object_names.hpp"
 #include "os/descendants.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"

@@ -16,7 +16,7 @@
 #include "launcher/search_check.hpp"
 #include "launcher/sequential_canceller.hpp"
 #include "lifeline/detail/program.hpp"
-#include "objects/type_registry.hpp"
+#include "object_store/type_registry.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/memory.hpp"

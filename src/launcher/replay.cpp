@@ -14,7 +14,7 @@
 #include <system_error>
 
 #include "launcher/crash_printer.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"

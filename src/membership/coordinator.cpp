@@ -34,7 +34,7 @@ bool differs_only_in_phase(const View& left, const View& right) {
 }
 
 /// R79: whether `view` has outdated a leaver's request to end the run, after which clients may be answered.
-bool is_outdated_evacuation(RunState state, bool may_continue, const View& view) {
+bool is_outdated_leave_snapshot(RunState state, bool may_continue, const View& view) {
   return state == RunState::suspended && may_continue && !view.is_vacating;
 }
 
@@ -118,7 +118,7 @@ void Coordinator::on_view() {
   has_undecided_value_ = false;
   recovery_ = rebase_recovery(recovery_, view);
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost ||
-                   is_outdated_evacuation(outcome_->state, outcome_->may_continue, view))) {
+                   is_outdated_leave_snapshot(outcome_->state, outcome_->may_continue, view))) {
     outcome_.reset();
   }
   // A view that only begins a phase gives the planner nothing new, unless it has displaced a planned one.
@@ -209,7 +209,7 @@ void Coordinator::on_report(Report report) {
     needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
   if (report.end && !outcome_ &&
-      !is_outdated_evacuation(report.end->state, report.end->may_continue, context_.get_view())) {
+      !is_outdated_leave_snapshot(report.end->state, report.end->may_continue, context_.get_view())) {
     propose_outcome({.state = report.end->state,
                      .text = SharedBytes(report.end->cause),
                      .may_continue = report.end->may_continue});
@@ -347,10 +347,10 @@ void Coordinator::update_unavailable_shards() {
 void Coordinator::check_unavailable_shards() {
   const View& view = context_.get_view();
   const JobSettings& settings = context_.get_settings();
-  // A frozen holder may have been waiting for a coordinator, or may have been paused with this one.
+  // An evicted replica may have been waiting for a coordinator, or may have been paused with this one.
   const Time admission_end_time = admission_start_time_ + std::min(settings.lease, settings.recovery_timeout);
   for (const auto& [id, since] : unavailable_since_) {
-    const bool can_return = !view.get_shard(id).frozen_holders.empty();
+    const bool can_return = !view.get_shard(id).evicted_replicas.empty();
     if (!outcome_ &&
         (!can_return || context_.is_due(std::max(since + settings.recovery_timeout, admission_end_time)))) {
       propose_outcome({.state = RunState::lost,

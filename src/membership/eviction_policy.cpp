@@ -200,7 +200,7 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
   }
   defer_last_replicas(evictions);
   if (const auto straggler = std::ranges::find_if(
-          stragglers_, [&](const auto& entry) { return evictions.empty() && is_dispensable(entry.first); });
+          stragglers_, [&](const auto& entry) { return evictions.empty() && can_remove_node(entry.first); });
       straggler != stragglers_.end()) {
     evictions.push_back({.node = straggler->first});
   }
@@ -258,7 +258,7 @@ bool EvictionPolicy::must_await_other_replicas(const std::vector<Eviction>& evic
 }
 
 /// R149: removes from `evictions` the nodes that answer and hold the last replicas of a shard, until that has
-/// a relay. As frozen holders they would return behind the same broken links.
+/// a relay. As evicted replicas they would return behind the same broken links.
 /// R155: a node that answers no witness does not wait, nor do those that must be evicted with it.
 void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
   if (evictions.empty()) {
@@ -395,7 +395,7 @@ bool EvictionPolicy::keeps_only_staying_member(const Eviction& eviction) const {
 
 // R29: a leave runs at the straggler's pace, and every commit of its shards waits for it meanwhile. An
 // eviction takes one view, but costs redundancy, so it must leave enough to survive a crash.
-bool EvictionPolicy::is_dispensable(NodeId node) const {
+bool EvictionPolicy::can_remove_node(NodeId node) const {
   const View& view = context_.get_view();
   const auto count_others = [&](const std::vector<NodeId>& nodes) {
     return std::ranges::count_if(nodes, [&](NodeId id) {

@@ -75,7 +75,7 @@ class EvictionPolicy {
   [[nodiscard]] bool keeps_voter_majority(const std::vector<Eviction>& evictions) const;
   std::optional<Eviction> choose_endpoint();
   [[nodiscard]] bool keeps_only_staying_member(const Eviction& eviction) const;
-  [[nodiscard]] bool is_dispensable(NodeId node) const;
+  [[nodiscard]] bool can_remove_node(NodeId node) const;
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
 
   MemberContext& context_;

@@ -82,7 +82,7 @@ bool Membership::check_identities(const MessageHeader& header, const Sender& sen
       view.find_member(header.sender) == nullptr) {
     context_.trace_branch("evicted_sender_rejected");
     rejection.cause = Rejection::Cause::not_member;
-    rejection.frozen_holders = view.list_frozen_holders();
+    rejection.evicted_replicas = view.list_evicted_replicas();
   } else if (header.run_id != view.run_id || header.recipient != context_.get_self()) {
     context_.trace_branch("wrong_recipient_rejected");
     rejection.cause = Rejection::Cause::wrong_recipient;
@@ -161,7 +161,7 @@ void Membership::on_report(const Sender& /*sender*/, Report report) {
 void Membership::on_rejection(const Sender& sender, const Rejection& rejection) {
   if (rejection.cause == Rejection::Cause::not_member) {
     is_removed_ = true;
-    is_frozen_holder_ = rejection.frozen_holders.contains(process_.nonce);
+    is_evicted_replica_ = rejection.evicted_replicas.contains(process_.nonce);
     removal_source_ = sender.address;
   } else if (rejection.cause == Rejection::Cause::wrong_recipient) {
     detector_.on_wrong_recipient(sender.id, rejection.nonce);
@@ -203,7 +203,7 @@ void Membership::on_install(const View& previous, NodeId source) {
   notify_removed_nodes(previous);
   is_removed_ = view.find_member(self) == nullptr;
   if (is_removed_) {
-    is_frozen_holder_ = view.list_frozen_holders().contains(process_.nonce);
+    is_evicted_replica_ = view.list_evicted_replicas().contains(process_.nonce);
     for (const NodeId voter : source == self ? view.voters : std::vector<NodeId>()) {
       view_log_.push_views(voter, previous.epoch);
     }
@@ -278,7 +278,7 @@ void Membership::notify_removed_leavers() {
 void Membership::notify_removed_node(NodeId node, const Address& address) {
   messenger_.reply(Sender{.id = node, .address = address},
                    Rejection{.cause = Rejection::Cause::not_member,
-                             .frozen_holders = context_.get_view().list_frozen_holders()});
+                             .evicted_replicas = context_.get_view().list_evicted_replicas()});
 }
 
 }  // namespace lifeline::detail

@@ -54,7 +54,7 @@ class Membership {
   [[nodiscard]] bool is_removed() const { return is_removed_; }
 
   /// R56: whether that view has left a shard without a replica, and this process has a complete copy of it.
-  [[nodiscard]] bool is_frozen_holder() const { return is_frozen_holder_; }
+  [[nodiscard]] bool is_evicted_replica() const { return is_evicted_replica_; }
 
   /// The address of the node from which this node learned of its removal; empty if unknown.
   [[nodiscard]] const Address& get_removal_source() const { return removal_source_; }
@@ -97,7 +97,7 @@ class Membership {
   std::vector<RemovedLeaver> removed_leavers_;
   bool has_new_view_ = false;
   bool is_removed_ = false;
-  bool is_frozen_holder_ = false;
+  bool is_evicted_replica_ = false;
   Address removal_source_;
 };
 

@@ -63,7 +63,7 @@ struct Rejection {
   };
   Cause cause = Cause::outdated_view;
   ProcessNonce nonce = ProcessNonce::none;
-  std::set<ProcessNonce> frozen_holders;  ///< With `not_member`: those of the sender's view (R56).
+  std::set<ProcessNonce> evicted_replicas;  ///< With `not_member`: those of the sender's view (R56).
 };
 
 /// Asks for the views that follow the header's epoch.
@@ -123,7 +123,7 @@ struct Suspicion {
 struct Promotion {
   ShardId shard = ShardId::none;
   Epoch version = 0;
-  NodeId learner = NodeId::none;  ///< `none` only releases the frozen holders (R98).
+  NodeId learner = NodeId::none;  ///< `none` only releases the evicted replicas (R98).
   /// The backups and counted learners that may lack entries from before the copy. None of them may be a
   /// replica in the view that promotes `learner`.
   std::vector<NodeId> lagging_holders;

@@ -68,10 +68,10 @@ void update_snapshots(View& next, const View& view) {
     origin.is_final &= !recovery.is_snapshot_failing();
   }
   origin.is_final = origin.is_final && next.is_stopping();
-  if (!next.needs_evacuation()) {
-    next.evacuation_snapshot = 0;
-  } else if (view.evacuation_snapshot == 0) {
-    next.evacuation_snapshot = recovery.settled_snapshot + 1;
+  if (!next.needs_leave_snapshot()) {
+    next.leave_snapshot = 0;
+  } else if (view.leave_snapshot == 0) {
+    next.leave_snapshot = recovery.settled_snapshot + 1;
   }
 }
 
@@ -97,8 +97,8 @@ bool ShardConfig::has_replica(NodeId node) const {
   return std::ranges::find(replicas, node) != replicas.end();
 }
 
-bool ShardConfig::has_frozen_holder(ProcessNonce process) const {
-  return std::ranges::find(frozen_holders, process) != frozen_holders.end();
+bool ShardConfig::has_evicted_replica(ProcessNonce process) const {
+  return std::ranges::find(evicted_replicas, process) != evicted_replicas.end();
 }
 
 const Learner* ShardConfig::find_learner(NodeId node) const {
@@ -179,11 +179,11 @@ MemoryLimits View::sum_memory_limits(bool includes_leavers) const {
   return limits;
 }
 
-std::set<ProcessNonce> View::list_frozen_holders() const {
+std::set<ProcessNonce> View::list_evicted_replicas() const {
   std::set<ProcessNonce> holders;
   for (const ShardConfig& shard : shards) {
     if (shard.is_reviving) {
-      holders.insert(shard.frozen_holders.begin(), shard.frozen_holders.end());
+      holders.insert(shard.evicted_replicas.begin(), shard.evicted_replicas.end());
     }
   }
   return holders;
@@ -212,7 +212,7 @@ bool View::has_finishing_leaver() const {
                              [](const Member& member) { return member.is_leaving && !member.has_stopped(); });
 }
 
-bool View::needs_evacuation() const {
+bool View::needs_leave_snapshot() const {
   const Member* holder = find_directory_holder();
   return holder != nullptr &&
          (holder->is_leaving ||

@@ -86,9 +86,9 @@ struct ShardConfig {
   std::vector<NodeId> replicas;
   std::vector<Learner> learners;
   /// R98: the processes of evicted replicas that may still be alive. Each has all committed entries (R12),
-  /// because the shard commits nothing until release_frozen_holders().
-  std::vector<ProcessNonce> frozen_holders;
-  /// Every replica was evicted, so each of `frozen_holders` becomes a replica as soon as it is a member.
+  /// because the shard commits nothing until release_evicted_replicas().
+  std::vector<ProcessNonce> evicted_replicas;
+  /// Every replica was evicted, so each of `evicted_replicas` becomes a replica as soon as it is a member.
   bool is_reviving = false;
   /// R57: the shard is empty, and its primary does not serve. It was created on joiners alone, which may have
   /// exited before their admission.
@@ -108,8 +108,8 @@ struct ShardConfig {
     range = range.get_lower_half();
   }
 
-  void release_frozen_holders() {
-    frozen_holders.clear();
+  void release_evicted_replicas() {
+    evicted_replicas.clear();
     is_reviving = false;
   }
 
@@ -119,7 +119,7 @@ struct ShardConfig {
     return kind == ShardKind::tasks && owner == NodeId::none && id != root_shard && !is_unloaded;
   }
   [[nodiscard]] bool has_replica(NodeId node) const;
-  [[nodiscard]] bool has_frozen_holder(ProcessNonce process) const;
+  [[nodiscard]] bool has_evicted_replica(ProcessNonce process) const;
   [[nodiscard]] const Learner* find_learner(NodeId node) const;
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
 };
@@ -231,8 +231,8 @@ struct View {
   RecoveryState recovery;
   RestoredSnapshot restored_snapshot;
   SnapshotOrigin snapshot_origin;
-  /// While needs_evacuation(): the first snapshot that was not settled when that began. Otherwise 0.
-  SnapshotId evacuation_snapshot = 0;
+  /// While needs_leave_snapshot(): the first snapshot that was not settled when that began. Otherwise 0.
+  SnapshotId leave_snapshot = 0;
   /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
   bool is_vacating = false;
   /// R135: a shard is unloaded, or some shard has had a learner in every view since then.
@@ -275,8 +275,8 @@ struct View {
 
   [[nodiscard]] MemoryLimits sum_memory_limits(bool includes_leavers) const;
 
-  /// Returns the frozen holders of the shards with `is_reviving`.
-  [[nodiscard]] std::set<ProcessNonce> list_frozen_holders() const;
+  /// Returns the evicted replicas of the shards with `is_reviving`.
+  [[nodiscard]] std::set<ProcessNonce> list_evicted_replicas() const;
 
   [[nodiscard]] std::size_t count_unloaded_shards() const;
   [[nodiscard]] bool has_unloaded_shard() const { return count_unloaded_shards() > 0; }
@@ -299,11 +299,11 @@ struct View {
 
   /// R21: whether so few members stay that they could not save the job in time, if their notice came next.
   /// R213: that is also so if none of them has the job directory.
-  [[nodiscard]] bool needs_evacuation() const;
+  [[nodiscard]] bool needs_leave_snapshot() const;
 
-  /// Whether the leavers keep their shards until they have written `evacuation_snapshot`.
-  [[nodiscard]] bool is_evacuating() const {
-    return evacuation_snapshot > std::max(recovery.settled_snapshot, recovery.overdue_snapshot);
+  /// Whether the leavers keep their shards until they have written `leave_snapshot`.
+  [[nodiscard]] bool is_saving_leave_snapshot() const {
+    return leave_snapshot > std::max(recovery.settled_snapshot, recovery.overdue_snapshot);
   }
 
   [[nodiscard]] bool has_ended() const { return outcome.state != RunState::running; }

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "lifeline/detail/codec.hpp"
-#include "objects/object_state.hpp"
-#include "objects/packed_updates.hpp"
+#include "object_store/object_state.hpp"
+#include "object_store/packed_updates.hpp"
 #include "replication/replica.hpp"
 #include "tasks/format_1.hpp"
 #include "tasks/task_payload.hpp"

@@ -5,7 +5,7 @@
 
 #include <stdexcept>
 
-#include "objects/object_names.hpp"
+#include "object_store/object_names.hpp"
 
 #include "topology/copy_order.hpp"
 
@@ -27,12 +27,12 @@ constexpr std::uint32_t max_link_eviction_count = 4;
 
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
-constexpr const char* evacuation_cause = "every node has left";
+constexpr const char* leave_snapshot_cause = "every node has left";
 constexpr const char* incomplete_handover_cause = "the handover was incomplete at the leave timeout";
 
-RecoveryState make_evacuation_request() {
+RecoveryState make_leave_snapshot_request() {
   RecoveryState request;
-  request.suspension = Suspension{.cause = evacuation_cause, .may_continue = true};
+  request.suspension = Suspension{.cause = leave_snapshot_cause, .may_continue = true};
   return request;
 }
 
@@ -158,7 +158,7 @@ Time Node::Lifecycle::get_admission_deadline(const Joiner& joiner) const {
   if (leave_start_time_ == never) {
     return never;
   }
-  if (is_frozen_holder_) {
+  if (is_evicted_replica_) {
     return get_leave_end_time();
   }
   const Time deadline = leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
@@ -186,11 +186,11 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
   const Time leave_deadline = get_admission_deadline(joiner);
   if (const std::optional<std::string>& refusal = joiner.get_refusal()) {
     finish_run(ExitReason::join_refused, *refusal);
-  } else if (is_frozen_holder_ && now >= leave_deadline) {
+  } else if (is_evicted_replica_ && now >= leave_deadline) {
     finish_run(ExitReason::leave_timeout,
                "this node was evicted with a shard's last replicas, and was not admitted again before the "
                "leave timeout");
-  } else if (!is_frozen_holder_ && leave_start_time_ != never &&
+  } else if (!is_evicted_replica_ && leave_start_time_ != never &&
              (!joiner.may_be_admitted() || now >= leave_deadline)) {
     finish_run(ExitReason::left, {});
   } else if (now >= join_deadline_) {
@@ -276,7 +276,7 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (member.is_straggler() && view.are_all_leaving() &&
       !(requests_.recovery && requests_.recovery->suspension)) {
     // No member is left to take its shards. It resumes the job in a new run.
-    add_recovery_request(make_evacuation_request());
+    add_recovery_request(make_leave_snapshot_request());
     return now;
   }
   if (member.has_leave_command() && leave_start_time_ == never) {
@@ -293,7 +293,7 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
 Time Node::Lifecycle::poll_leave() {
   const Time now = get_time();
   const View& view = member_->get_context().get_view();
-  // Until then, a leaver waits for the evacuation snapshot, and the last nodes wait for a replacement.
+  // Until then, a leaver waits for the leave snapshot, and the last nodes wait for a replacement.
   const Time handover_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
   const Time end_time = get_leave_end_time();
   const Time deadline = leave_start_time_ + options_.leave_timeout;
@@ -310,8 +310,8 @@ Time Node::Lifecycle::poll_leave() {
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.
   if (now >= probe_time &&
-      is_dispensable(view, member_->get_context().get_self(),
-                     [&](NodeId id) { return detector.confirm_node(id, probe_time); }) &&
+      can_remove_node(view, member_->get_context().get_self(),
+                      [&](NodeId id) { return detector.confirm_node(id, probe_time); }) &&
       now >= end_time) {
     environment_.trace_branch("left_before_last_copy");
     finish_run(ExitReason::left, {});
@@ -333,16 +333,16 @@ Time Node::Lifecycle::poll_leave() {
     return now < overdue_time ? overdue_time : handover_time;
   }
   const Report previous_requests = requests_;
-  add_recovery_request({.overdue_snapshot = view.is_evacuating() ? view.evacuation_snapshot : 0});
+  add_recovery_request({.overdue_snapshot = view.is_saving_leave_snapshot() ? view.leave_snapshot : 0});
   if (view.are_all_leaving()) {
-    add_recovery_request(make_evacuation_request());
+    add_recovery_request(make_leave_snapshot_request());
   }
   // R79: a replacement that has not taken over by now resumes the job from the final snapshot.
   if (now >= end_time && !requests_.end &&
       (view.are_all_leaving() || (view.is_vacating && view.has_final_snapshot()))) {
     requests_.end = EndRequest{.state = RunState::suspended,
                                .cause = view.has_final_snapshot()
-                                            ? evacuation_cause
+                                            ? leave_snapshot_cause
                                             : "every node has left before a final snapshot was saved",
                                .may_continue = true};
   }
@@ -358,8 +358,8 @@ Time Node::Lifecycle::poll_leave() {
 // R5: only a decided view fences a node. Its replicas stay frozen until it knows that they are not needed
 // (R12).
 void Node::Lifecycle::on_removed(MemberStack& member) {
-  is_frozen_holder_ = member.get_membership().is_frozen_holder();
-  if (leave_start_time_ != never && !is_frozen_holder_) {
+  is_evicted_replica_ = member.get_membership().is_evicted_replica();
+  if (leave_start_time_ != never && !is_evicted_replica_) {
     finish_run(ExitReason::left, {});
     return;
   }
@@ -383,9 +383,9 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
   straggler_cause_ = straggler_detector.get_cause().value_or(eviction_cause.value_or(straggler_cause_));
   suspects_broken_link_ = !detector.has_recent_outage() && !member.is_straggler();
   Duration delay{};
-  if (is_frozen_holder_) {
+  if (is_evicted_replica_) {
     // R56: the shard waits for this process. A leaver or a straggler hands it over under its next id.
-    environment_.trace_branch("frozen_holder_rejoins");
+    environment_.trace_branch("evicted_replica_rejoins");
     must_report_straggler_ |= member.is_straggler();
   } else if (!must_report_straggler_) {
     delay = member.is_straggler() ? choose_straggler_delay() : choose_rejoin_delay(member);

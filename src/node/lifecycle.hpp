@@ -73,7 +73,7 @@ class Node::Lifecycle {
   Duration straggler_delay_{};
   Time straggler_return_time_{};
   bool has_logged_leave_delay_ = false;
-  bool is_frozen_holder_ = false;      ///< R56: by the latest eviction. Valid while `joiner_` is set.
+  bool is_evicted_replica_ = false;    ///< R56: by the latest eviction. Valid while `joiner_` is set.
   bool suspects_broken_link_ = false;  ///< The latest eviction happened without an outage.
   std::uint64_t earlier_rejected_message_count_ = 0;
 };

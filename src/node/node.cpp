@@ -164,22 +164,22 @@ Time Node::get_download_progress_time() const {
   return lifecycle_->get_join_progress_time();
 }
 
-ResultDuty Node::get_result_duty() const {
+ResultWriterRole Node::get_result_writer_role() const {
   if (lifecycle_->member_ && !lifecycle_->exit_) {
-    return lifecycle_->member_->get_result_handover().get_duty();
+    return lifecycle_->member_->get_result_handover().get_writer_role();
   }
   const RunOutcome& outcome = get_view()->outcome;
   const std::optional<SharedBytes> text =
       lifecycle_->values_.store->open_value({.inline_bytes = outcome.text, .id = outcome.result_id})
           .find_bytes();
   const bool has_own_directory = !lifecycle_->options_.process.has_shared_directory;
-  return {.kind = text && has_own_directory ? ResultDuty::Kind::store : ResultDuty::Kind::observe,
+  return {.kind = text && has_own_directory ? ResultWriterRole::Kind::store : ResultWriterRole::Kind::observe,
           .text = text};
 }
 
-void Node::end_result_duty(bool is_stored, bool is_final) {
+void Node::end_result_writer_role(bool is_stored, bool is_final) {
   if (lifecycle_->member_) {
-    lifecycle_->member_->get_result_handover().end_duty(is_stored, is_final);
+    lifecycle_->member_->get_result_handover().end_writer_role(is_stored, is_final);
   }
 }
 

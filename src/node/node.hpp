@@ -9,7 +9,7 @@
 #include "lifeline/detail/application.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
-#include "node/result_duty.hpp"
+#include "node/result_writer_role.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
 #include "tasks/solution_store.hpp"
@@ -162,13 +162,13 @@ class Node {
   /// (R168).
   [[nodiscard]] Time get_download_progress_time() const;
 
-  /// Once the view has ended in a final state, the owner follows get_result_duty() until the outcome is in
-  /// its job directory or cannot get there, and then calls end_result_duty(). A member does not exit before
-  /// that.
-  [[nodiscard]] ResultDuty get_result_duty() const;
+  /// Once the view has ended in a final state, the owner follows get_result_writer_role() until the outcome
+  /// is in its job directory or cannot get there, and then calls end_result_writer_role(). A member does not
+  /// exit before that.
+  [[nodiscard]] ResultWriterRole get_result_writer_role() const;
   /// R210: `is_final` tells that the stored result is synced, is that of this run, and precedes any later
   /// run.
-  void end_result_duty(bool is_stored, bool is_final = true);
+  void end_result_writer_role(bool is_stored, bool is_final = true);
 
   /// The node's replicas, frozen ones included, for checkers.
   [[nodiscard]] const ReplicaStore& get_replicas() const;

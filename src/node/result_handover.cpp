@@ -68,11 +68,11 @@ void ResultHandover::on_status(const Sender& sender, const ResultStatus& status)
   ResultStatus& known = peers_[sender.id].status;
   known.needs_no_source |= status.needs_no_source;
   known.has_failed |= status.has_failed;
-  known.has_ended_duty |= status.has_ended_duty;
+  known.has_ended_writer_role |= status.has_ended_writer_role;
   has_final_result_ |= status.has_final_result;
 }
 
-void ResultHandover::end_duty(bool is_stored, bool is_final) {
+void ResultHandover::end_writer_role(bool is_stored, bool is_final) {
   is_stored_ = is_stored;
   const Member* self = context_.get_view().find_member(context_.get_self());
   has_final_result_ |= is_stored && is_final && self != nullptr && self->process.has_shared_directory;
@@ -83,15 +83,16 @@ void ResultHandover::poll(NodeId log_writer) {
     is_complete_ = true;
     return;
   }
-  if (duty_.kind == ResultDuty::Kind::wait && (!is_stored_ || is_broadcast_)) {
-    update_duty();
+  if (writer_role_.kind == ResultWriterRole::Kind::wait && (!is_stored_ || is_broadcast_)) {
+    update_writer_role();
   }
   const bool has_failed =
-      is_stored_ ? !*is_stored_ : duty_.kind == ResultDuty::Kind::lost || context_.is_due(write_deadline_);
+      is_stored_ ? !*is_stored_
+                 : writer_role_.kind == ResultWriterRole::Kind::lost || context_.is_due(write_deadline_);
   const bool needs_no_source = result_.is_complete() || has_failed || (is_stored_ && !is_broadcast_);
   const ResultStatus status{.needs_no_source = needs_no_source,
                             .has_failed = has_failed,
-                            .has_ended_duty = has_failed || is_stored_,
+                            .has_ended_writer_role = has_failed || is_stored_,
                             .has_final_result = has_final_result_};
   for (auto& [node, sent_status] : sent_statuses_) {
     if (std::exchange(sent_status, status) != status) {
@@ -99,15 +100,15 @@ void ResultHandover::poll(NodeId log_writer) {
     }
   }
   // Once the shared directory has the result, only a node with a directory of its own still needs a source.
-  const bool is_source =
-      result_.get_buffer() && duty_.kind != ResultDuty::Kind::lost && (is_broadcast_ || has_failed);
-  const bool is_release_decided = poll_peers({log_writer}, &ResultStatus::has_ended_duty);
+  const bool is_source = result_.get_buffer() && writer_role_.kind != ResultWriterRole::Kind::lost &&
+                         (is_broadcast_ || has_failed);
+  const bool is_release_decided = poll_peers({log_writer}, &ResultStatus::has_ended_writer_role);
   is_complete_ = is_stored_ && is_release_decided && needs_no_source &&
                  (!is_source || poll_peers(neighbors_, &ResultStatus::needs_no_source)) &&
                  !values_.is_uploading();
 }
 
-void ResultHandover::update_duty() {
+void ResultHandover::update_writer_role() {
   has_turn_ = has_turn_ || poll_turn();
   if (!has_turn_ && !is_broadcast_) {
     return;
@@ -117,13 +118,13 @@ void ResultHandover::update_duty() {
       values_.poll_committed_value(result_, is_broadcast_ ? Audience::all_members : Audience::one_node);
   const Duration timeout = context_.get_settings().lease * download_timeout_lease_count;
   if (text && has_turn_) {
-    duty_ = {.kind = ResultDuty::Kind::store, .text = text};
+    writer_role_ = {.kind = ResultWriterRole::Kind::store, .text = text};
     write_deadline_ = context_.schedule_after(context_.get_settings().recovery_timeout +
                                               (max_write_time_per_byte * text->size()));
   } else if (!text &&
              context_.is_due(std::max(download_start_time_, values_.get_progress_time()) + timeout)) {
     context_.trace_branch("result_lost");
-    duty_.kind = ResultDuty::Kind::lost;
+    writer_role_.kind = ResultWriterRole::Kind::lost;
   }
 }
 

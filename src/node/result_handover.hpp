@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "node/result_duty.hpp"
+#include "node/result_writer_role.hpp"
 #include "values/value_service.hpp"
 
 namespace lifeline::detail {
@@ -19,10 +19,10 @@ struct ResultQuery {
 struct ResultStatus {
   static constexpr MessageType type = MessageType::result_status;
   static constexpr Lane lane = Lane::control;
-  bool needs_no_source = false;   ///< The sender has the result, or has no more use for it.
-  bool has_failed = false;        ///< The sender cannot store the result, or its write hangs.
-  bool has_ended_duty = false;    ///< The sender has failed, or `has_final_result` is decided.
-  bool has_final_result = false;  ///< See Node::end_result_duty.
+  bool needs_no_source = false;        ///< The sender has the result, or has no more use for it.
+  bool has_failed = false;             ///< The sender cannot store the result, or its write hangs.
+  bool has_ended_writer_role = false;  ///< The sender has failed, or `has_final_result` is decided.
+  bool has_final_result = false;       ///< See Node::end_result_writer_role.
 
   friend bool operator==(const ResultStatus&, const ResultStatus&) = default;
 };
@@ -44,10 +44,10 @@ class ResultHandover {
   /// `none` if this node holds no reply to a client.
   void poll(NodeId log_writer);
 
-  [[nodiscard]] const ResultDuty& get_duty() const { return duty_; }
+  [[nodiscard]] const ResultWriterRole& get_writer_role() const { return writer_role_; }
 
   /// The owner has seen the outcome in the job directory if `is_stored`, and has given up otherwise.
-  void end_duty(bool is_stored, bool is_final);
+  void end_writer_role(bool is_stored, bool is_final);
 
   /// R204: whether the shared job directory holds this run's result for good. A node's own directory does not
   /// count.
@@ -64,7 +64,7 @@ class ResultHandover {
 
   void on_query(const Sender& sender, const ResultQuery& query);
   void on_status(const Sender& sender, const ResultStatus& status);
-  void update_duty();
+  void update_writer_role();
   [[nodiscard]] bool poll_turn();
   /// Returns whether each of `nodes` has exited, is silent, or has reported that `flag` is true.
   [[nodiscard]] bool poll_peers(const std::vector<NodeId>& nodes, bool ResultStatus::* flag);
@@ -82,9 +82,9 @@ class ResultHandover {
   Value result_;
   Time download_start_time_ = never;
   Time write_deadline_ = never;
-  ResultDuty duty_;
+  ResultWriterRole writer_role_;
   std::optional<bool> is_stored_;
-  bool has_final_result_ = false;  ///< See Node::end_result_duty.
+  bool has_final_result_ = false;  ///< See Node::end_result_writer_role.
   bool is_complete_ = false;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, std::optional<ResultStatus>> sent_statuses_;  ///< By the node that has asked.

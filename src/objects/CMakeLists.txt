@@ -4,56 +4,21 @@ lifeline_add_layer(objects
     call_router.cpp
     client_log_writer.cpp
     client_session.cpp
-    confirmation_log.cpp
-    constant.cpp
     constant_cache.cpp
-    constant_collector.cpp
-    constant_references.cpp
-    decoded_state.cpp
-    deferred_updates.cpp
     epoch_reclaimer.cpp
     gateway.cpp
     hedged_reader.cpp
     home_service.cpp
-    journal_replay.cpp
     majority_guard.cpp
     node_bound.cpp
     node_caches.cpp
-    object_access.cpp
-    object_call.cpp
-    object_machine.cpp
-    object_names.cpp
-    object_page.cpp
     object_service.cpp
-    object_state.cpp
-    object_store.cpp
-    object_store_accumulators.cpp
-    object_store_held_updates.cpp
-    object_store_marks.cpp
-    object_store_references.cpp
-    object_store_set_up.cpp
-    object_store_uncommitted.cpp
-    object_table.cpp
-    operation.cpp
-    packed_updates.cpp
     page_cache.cpp
     page_fetcher.cpp
-    provisional_update.cpp
     read_batcher.cpp
     reply_gate.cpp
-    request_stream.cpp
-    rollback_access.cpp
-    routing_table.cpp
-    sequential_access.cpp
-    shard_log.cpp
-    state_traits.cpp
-    table_page.cpp
     table_server.cpp
-    type_registry.cpp
-    uncommitted_updates.cpp
     update_combiner.cpp
     update_forwarder.cpp
     update_retrier.cpp
-    word_store.cpp
-    worker_access.cpp
-  DEPENDS lifeline_values external_xxhash)
+  DEPENDS lifeline_object_store)

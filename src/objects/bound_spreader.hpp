@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "membership/messenger.hpp"
+#include "object_store/messages.hpp"
 #include "objects/gateway.hpp"
-#include "objects/messages.hpp"
 #include "topology/topology.hpp"
 
 namespace lifeline::detail {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 
 namespace lifeline::detail {
 namespace {

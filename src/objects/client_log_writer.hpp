@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "replication/client_log.hpp"
 #include "replication/primary.hpp"
 

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <vector>
 
+#include "object_store/object_store.hpp"
 #include "objects/node_bound.hpp"
 #include "objects/node_caches.hpp"
-#include "objects/object_store.hpp"
 #include "objects/page_cache.hpp"
 
 namespace lifeline::detail {

@@ -4,8 +4,8 @@
 #include <new>
 #include <utility>
 
+#include "object_store/request_stream.hpp"
 #include "objects/bound_spreader.hpp"
-#include "objects/request_stream.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -221,10 +221,10 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
     result = get_object_machine(primary).execute_request(request);
     primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
-    // Neither has it queried a frozen holder, which may have revived the shard.
+    // Neither has it queried an evicted replica, which may have revived the shard.
     const ShardConfig& config = primary.get_config();
     needs_confirmations = request.queried_version != 0 && request.queried_version == config.version &&
-                          config.learners.empty() && config.frozen_holders.empty();
+                          config.learners.empty() && config.evicted_replicas.empty();
     if (needs_confirmations) {
       primary.release_entries();
     } else {

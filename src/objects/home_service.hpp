@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 #include "objects/reply_gate.hpp"
 #include "objects/update_pacer.hpp"
 #include "replication/poll_budget.hpp"

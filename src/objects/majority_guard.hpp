@@ -3,7 +3,7 @@
 #include <map>
 
 #include "membership/messenger.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 
 namespace lifeline::detail {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "objects/provisional_update.hpp"
+#include "object_store/provisional_update.hpp"
 
 namespace lifeline::detail {
 

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "lifeline/detail/object_access.hpp"
+#include "object_store/table_page.hpp"
 #include "objects/epoch_reclaimer.hpp"
-#include "objects/table_page.hpp"
 
 namespace lifeline::detail {
 

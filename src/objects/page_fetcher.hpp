@@ -3,8 +3,8 @@
 #include <map>
 
 #include "membership/messenger.hpp"
+#include "object_store/routing_table.hpp"
 #include "objects/gateway.hpp"
-#include "objects/routing_table.hpp"
 #include "objects/table_messages.hpp"
 
 namespace lifeline::detail {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "objects/table_page.hpp"
+#include "object_store/table_page.hpp"
 #include "replication/log_entry.hpp"
 #include "wire/message.hpp"
 

@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "lifeline/detail/object_access.hpp"
-#include "objects/decoded_state.hpp"
-#include "objects/packed_updates.hpp"
-#include "objects/provisional_update.hpp"
+#include "object_store/decoded_state.hpp"
+#include "object_store/packed_updates.hpp"
+#include "object_store/provisional_update.hpp"
 #include "replication/shard_machine.hpp"
 #include "wire/user_code.hpp"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lifeline/detail/application.hpp"
-#include "objects/operation.hpp"
+#include "object_store/operation.hpp"
 #include "wire/executor.hpp"
 
 namespace lifeline::detail {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "membership/shard_totals.hpp"
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 #include "replication/replication.hpp"
 
 namespace lifeline::detail {

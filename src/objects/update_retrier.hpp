@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "objects/operation.hpp"
+#include "object_store/operation.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {

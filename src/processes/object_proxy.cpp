@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lifeline/objects/future.hpp"
-#include "objects/operation.hpp"
+#include "object_store/operation.hpp"
 #include "wire/invariant.hpp"
 #include "workers/task_failure.hpp"
 

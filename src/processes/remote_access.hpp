@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 #include "processes/node_connection.hpp"
 #include "processes/shared_memory.hpp"
 

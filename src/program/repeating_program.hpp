@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "lifeline/detail/program.hpp"
-#include "objects/rollback_access.hpp"
+#include "object_access/rollback_access.hpp"
 
 namespace lifeline::detail {
 

@@ -1,5 +1,5 @@
 #include "lifeline/detail/program.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 #include "program/local_keys.hpp"
 #include "program/sequential_progress.hpp"
 #include "wire/user_code.hpp"

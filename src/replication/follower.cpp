@@ -27,7 +27,7 @@ void FollowerService::on_view() {
   const NodeId self = context_.get_self();
   const ProcessNonce nonce = view.find_member(self)->process.nonce;
   const auto is_holder = [&](const ShardConfig& config) {
-    return config.has_replica(self) || config.has_frozen_holder(nonce);
+    return config.has_replica(self) || config.has_evicted_replica(nonce);
   };
   // R48: a node installs the view with a child before it accepts the parent's `narrowing`, or deletes the
   // parent.

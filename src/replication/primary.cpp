@@ -33,7 +33,7 @@ Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica,
 }
 
 void Primary::apply_config(const ShardConfig& config) {
-  if (config.frozen_holders != config_.frozen_holders) {
+  if (config.evicted_replicas != config_.evicted_replicas) {
     replacement_deadline_ = context_.get_time() + context_.get_detection_settings().lease;
   }
   config_ = config;
@@ -57,8 +57,8 @@ void Primary::apply_config(const ShardConfig& config) {
 }
 
 void Primary::update_serving() {
-  // R98: a frozen holder may have a longer log, from which a new entry would diverge.
-  if (!is_serving_ && !config_.is_pending && config_.frozen_holders.empty() &&
+  // R98: an evicted replica may have a longer log, from which a new entry would diverge.
+  if (!is_serving_ && !config_.is_pending && config_.evicted_replicas.empty() &&
       std::ranges::all_of(followers_, [](const auto& entry) {
         return entry.second.is_started || !entry.second.is_counted;
       })) {
@@ -207,8 +207,9 @@ void Primary::update_commit_index() {
     return;
   }
   const LogIndex previous_commit_index = replica_.get_commit_index();
-  // R98: the frozen holders must have every committed entry.
-  LogIndex commit_index = config_.frozen_holders.empty() ? replica_.get_last_index() : previous_commit_index;
+  // R98: the evicted replicas must have every committed entry.
+  LogIndex commit_index =
+      config_.evicted_replicas.empty() ? replica_.get_last_index() : previous_commit_index;
   LogIndex retained_index = replica_.get_last_index();
   for (const auto& [node, follower] : followers_) {
     if (follower.is_counted) {
@@ -333,7 +334,7 @@ std::optional<Promotion> Primary::make_promotion(NodeId learner) const {
   return is_ready ? std::optional(std::move(promotion)) : std::nullopt;
 }
 
-// R98: any promotion releases the frozen holders, so their replacements are promoted together. A copy that
+// R98: any promotion releases the evicted replicas, so their replacements are promoted together. A copy that
 // outlasts `replacement_deadline_` stalls the shard no further, unless two replicas would be missing.
 void Primary::add_promotions(std::vector<Promotion>& promotions) const {
   std::vector<Promotion> ready_promotions;
@@ -342,7 +343,7 @@ void Primary::add_promotions(std::vector<Promotion>& promotions) const {
       ready_promotions.push_back(std::move(*promotion));
     }
   }
-  if (!config_.frozen_holders.empty() &&
+  if (!config_.evicted_replicas.empty() &&
       (config_.learners.empty() || ready_promotions.size() < config_.learners.size())) {
     if (config_.replicas.size() + ready_promotions.size() + 1 < context_.get_settings().replica_count ||
         !context_.is_due(replacement_deadline_)) {

@@ -46,7 +46,7 @@ class Primary {
   /// callbacks or operations are pending, or it is throttled and has exceeded its rate.
   [[nodiscard]] bool is_congested() const;
 
-  /// R53: a throttled shard shares a link with a rescue copy, and accepts requests only at a low byte rate.
+  /// R53: a throttled shard shares a link with a priority copy, and accepts requests only at a low byte rate.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   [[nodiscard]] bool is_throttled() const { return is_throttled_; }
 

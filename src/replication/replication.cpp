@@ -37,7 +37,7 @@ void Replication::on_view() {
   followers_.on_view();
   primaries_by_kind_ = {};
   pending_shards_.clear();
-  const std::set<NodeId> rescue_nodes = find_rescue_nodes(view);
+  const std::set<NodeId> priority_copy_nodes = find_priority_copy_nodes(view);
   for (const ShardConfig& config : view.shards) {
     if (config.get_primary() != context_.get_self()) {
       continue;
@@ -52,7 +52,7 @@ void Replication::on_view() {
     shard.staying_replica_count = count_staying_replicas(view, config);
     shard.primary.set_throttled(
         config.kind != ShardKind::tasks &&
-        std::ranges::any_of(config.replicas, [&](NodeId id) { return rescue_nodes.contains(id); }));
+        std::ranges::any_of(config.replicas, [&](NodeId id) { return priority_copy_nodes.contains(id); }));
     primaries_by_kind_.at(to_number(config.kind)).push_back(&shard.primary);
   }
 }

@@ -1,7 +1,7 @@
 lifeline_add_layer(runtime
   SOURCES
     contact_prober.cpp cpu_meter.cpp
-    crash_tally.cpp
+    crash_counter.cpp
     delayed_worker_access.cpp
     directory_agent.cpp
     failure_reporter.cpp

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 
 namespace lifeline::detail {
 

@@ -16,7 +16,7 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
-#include "runtime/crash_tally.hpp"
+#include "runtime/crash_counter.hpp"
 #include "runtime/node_context.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/recovery_files.hpp"

@@ -431,7 +431,7 @@ class NodeProcess {
       try {
         return decide_next_step(end, run_number, exchange);
       } catch (...) {
-        exchange.complete_duty(false);
+        exchange.complete_writer_role(false);
         throw;
       }
     });
@@ -506,25 +506,25 @@ class NodeProcess {
     const auto is_stored = [&] {
       return is_shared && watcher.poll_file(!settings_.is_quiet || exchange.has_tools());
     };
-    const std::optional<ResultDuty> duty = exchange.wait_for_duty(is_stored);
-    if (!duty || is_stored()) {  // The turn of this node also comes when the writer exits.
+    const std::optional<ResultWriterRole> role = exchange.wait_for_writer_role(is_stored);
+    if (!role || is_stored()) {  // The turn of this node also comes when the writer exits.
       const std::optional<ResultDocument>& document = watcher.get_document();
-      exchange.complete_duty(true, document ? &*document : nullptr,
-                             may_release_replies(document ? &*document : nullptr, run_number));
+      exchange.complete_writer_role(true, document ? &*document : nullptr,
+                                    may_release_replies(document ? &*document : nullptr, run_number));
       return document ? report_result(*document) : ExitCode::success;
     }
     // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
-    if (duty->text && (outcome.state == RunState::finished || !is_shared ||
+    if (role->text && (outcome.state == RunState::finished || !is_shared ||
                        directory_.read_unchecked_state().run_number <= run_number)) {
       View view = *end.view;
-      view.outcome.text = *duty->text;
+      view.outcome.text = *role->text;
       ResultDocument result = make_result_document(view, end.job, get_unix_time_ns());
-      if (duty->kind == ResultDuty::Kind::store) {
+      if (role->kind == ResultWriterRole::Kind::store) {
         return store_result(result, end.job, &exchange);
       }
       observed_result_ = {.run_number = run_number, .document = std::move(result), .job = end.job};
     }
-    exchange.complete_duty(false);
+    exchange.complete_writer_role(false);
     has_logged_end_ = false;
     return std::nullopt;
   }
@@ -539,10 +539,10 @@ class NodeProcess {
 
   /// `exchange` is null if the node of this process is gone.
   NextStep store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
-    const auto complete_duty = [&](bool is_stored, const ResultDocument& document) {
+    const auto complete_writer_role = [&](bool is_stored, const ResultDocument& document) {
       if (exchange != nullptr) {
-        exchange->complete_duty(is_stored, &document,
-                                is_stored && may_release_replies(&document, job.run_number));
+        exchange->complete_writer_role(is_stored, &document,
+                                       is_stored && may_release_replies(&document, job.run_number));
       }
     };
     context_.log_event("storing_result");
@@ -551,17 +551,17 @@ class NodeProcess {
       stored_result = context_.record_result(result);
     } catch (const SupersededError&) {
       if (exchange != nullptr) {
-        exchange->complete_duty(false);
+        exchange->complete_writer_role(false);
       }
       has_logged_end_ = false;
       return std::nullopt;
     } catch (const std::system_error&) {
-      complete_duty(false, result);
+      complete_writer_role(false, result);
       // With a full disk, the output is the only copy, and a launcher has none either.
       detail::report_result(result, settings_.prints_json);
       throw;
     }
-    complete_duty(true, stored_result);
+    complete_writer_role(true, stored_result);
     if (stored_result.solutions) {
       SolutionFile(job).remove_parts();
     }

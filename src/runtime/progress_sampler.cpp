@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
 #include "program/tree_sampler.hpp"

@@ -16,19 +16,19 @@ constexpr Duration observation_timeout = 1s;
 
 }  // namespace
 
-void ResultExchange::set_duty(ResultDuty duty, bool has_tools) {
+void ResultExchange::set_writer_role(ResultWriterRole role, bool has_tools) {
   const std::scoped_lock lock(mutex_);
-  if (duty.kind != duty_.kind) {
-    duty_ = std::move(duty);
+  if (role.kind != writer_role_.kind) {
+    writer_role_ = std::move(role);
     has_changed_.notify_all();
   }
   has_tools_ = has_tools;
 }
 
-void ResultExchange::close_duty() {
+void ResultExchange::close_writer_role() {
   const std::scoped_lock lock(mutex_);
-  if (duty_.kind == ResultDuty::Kind::wait) {
-    duty_.kind = ResultDuty::Kind::observe;
+  if (writer_role_.kind == ResultWriterRole::Kind::wait) {
+    writer_role_.kind = ResultWriterRole::Kind::observe;
   }
 }
 
@@ -37,17 +37,18 @@ std::optional<ResultExchange::Completion> ResultExchange::take_completion() {
   return std::exchange(completion_, std::nullopt);
 }
 
-std::optional<ResultDuty> ResultExchange::wait_for_duty(const std::function<bool()>& is_stored) {
+std::optional<ResultWriterRole> ResultExchange::wait_for_writer_role(const std::function<bool()>& is_stored) {
   const Time observation_deadline = get_monotonic_time() + observation_timeout;
   const auto is_decided = [&] {
-    return duty_.kind == ResultDuty::Kind::observe ? get_monotonic_time() >= observation_deadline
-                                                   : duty_.kind != ResultDuty::Kind::wait;
+    return writer_role_.kind == ResultWriterRole::Kind::observe
+               ? get_monotonic_time() >= observation_deadline
+               : writer_role_.kind != ResultWriterRole::Kind::wait;
   };
   Backoff backoff(500us, 500ms);
   while (!is_stored()) {
     std::unique_lock lock(mutex_);
     if (has_changed_.wait_for(lock, backoff.take_delay(), is_decided)) {
-      return duty_;
+      return writer_role_;
     }
   }
   return std::nullopt;
@@ -58,7 +59,7 @@ bool ResultExchange::has_tools() const {
   return has_tools_;
 }
 
-void ResultExchange::complete_duty(bool is_stored, const ResultDocument* document, bool is_final) {
+void ResultExchange::complete_writer_role(bool is_stored, const ResultDocument* document, bool is_final) {
   SharedBytes text = document != nullptr && (has_tools() || document->state == RunState::failed)
                          ? SharedBytes(document->text)
                          : SharedBytes();

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <optional>
 
-#include "node/result_duty.hpp"
+#include "node/result_writer_role.hpp"
 #include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
@@ -16,30 +16,30 @@ class ResultExchange {
  public:
   struct Completion {
     bool is_stored = false;
-    bool is_final = false;  ///< See Node::end_result_duty.
+    bool is_final = false;  ///< See Node::end_result_writer_role.
     SharedBytes document;   ///< For tools. Empty if there were none.
   };
 
   // For the network thread.
 
   /// `has_tools` is whether a tool or an evicted node waits for the result document of this node.
-  void set_duty(ResultDuty duty, bool has_tools);
-  /// The node is gone, so its duty no longer changes.
-  void close_duty();
+  void set_writer_role(ResultWriterRole role, bool has_tools);
+  /// The node is gone, so its role no longer changes.
+  void close_writer_role();
   std::optional<Completion> take_completion();
 
   // For the other thread.
 
-  /// Returns the duty once it is to store or to give up, or nothing once `is_stored` returns true.
-  std::optional<ResultDuty> wait_for_duty(const std::function<bool()>& is_stored);
+  /// Returns the role once it is to store or to give up, or nothing once `is_stored` returns true.
+  std::optional<ResultWriterRole> wait_for_writer_role(const std::function<bool()>& is_stored);
   [[nodiscard]] bool has_tools() const;
   /// Only the first call has an effect. `document` may be null.
-  void complete_duty(bool is_stored, const ResultDocument* document = nullptr, bool is_final = false);
+  void complete_writer_role(bool is_stored, const ResultDocument* document = nullptr, bool is_final = false);
 
  private:
   mutable std::mutex mutex_;
   std::condition_variable has_changed_;
-  ResultDuty duty_;
+  ResultWriterRole writer_role_;
   bool has_tools_ = false;
   bool is_complete_ = false;
   std::optional<Completion> completion_;

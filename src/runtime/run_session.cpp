@@ -95,7 +95,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .solution_store = &context.get_solution_store(),
              .poll_search_construction =
                  [&context] { return context.get_search_constructor().poll_construction(); }}),
-      tool_server_(node_, transport_, context, crash_tally_, nonce_),
+      tool_server_(node_, transport_, context, crash_counter_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
@@ -262,7 +262,7 @@ SessionEnd RunSession::run_node() {
 void RunSession::fail_without_view(std::string error) {
   View view = *node_.get_view();
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
-  result_exchange_.set_duty({.kind = ResultDuty::Kind::store, .text = view.outcome.text}, false);
+  result_exchange_.set_writer_role({.kind = ResultWriterRole::Kind::store, .text = view.outcome.text}, false);
   end_ = {.last_node_id = last_node_id_,
           .view = view_factory_.adopt_view(std::move(view)),
           .job = *node_.get_job()};
@@ -275,7 +275,7 @@ void RunSession::close_session() {
       loop_.run_handlers();
     }
   } catch (...) {
-    result_exchange_.close_duty();
+    result_exchange_.close_writer_role();
     throw;
   }
   const std::uint64_t result_size =
@@ -523,7 +523,7 @@ Time RunSession::poll() {
     end_session(SessionEnd::Reason::superseded);  // The contact went on to its next run during the join.
   } else if (view && view->has_ended()) {
     end_session(SessionEnd::Reason::run_ended);
-  } else if (std::optional<std::string> error = crash_tally_.get_undecided_error(now)) {
+  } else if (std::optional<std::string> error = crash_counter_.get_undecided_error(now)) {
     fail_without_view(std::move(*error));
   } else if (const std::optional<NodeExit>& exit = node_.get_exit()) {
     const bool is_interrupted = exit->reason == ExitReason::join_timeout && liveness_.is_silent();
@@ -535,7 +535,7 @@ Time RunSession::poll() {
     on_view_change(*view);
   }
   next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now),
-                        heap_trimmer_.poll(node_.get_replicas().size(), now), crash_tally_.poll(now),
+                        heap_trimmer_.poll(node_.get_replicas().size(), now), crash_counter_.poll(now),
                         context_->get_workers().poll(now)});
   reap_orphans(now);
   if (!end_ && node_.get_id() != NodeId::none) {
@@ -582,22 +582,22 @@ void RunSession::on_view_change(const View& view) {
   }
 }
 
-void RunSession::update_result_duty() {
+void RunSession::update_result_writer_role() {
   if (const ViewPointer view = node_.get_view(); view && is_final_state(view->outcome.state)) {
-    result_exchange_.set_duty(node_.get_result_duty(),
-                              view->outcome.result_id && tool_server_.has_recipients());
+    result_exchange_.set_writer_role(node_.get_result_writer_role(),
+                                     view->outcome.result_id && tool_server_.has_recipients());
   }
 }
 
 Time RunSession::poll_lingering_node() {
   if (std::optional<ResultExchange::Completion> completion = result_exchange_.take_completion()) {
-    node_.end_result_duty(completion->is_stored, completion->is_final);
+    node_.end_result_writer_role(completion->is_stored, completion->is_final);
     if (!completion->document.empty()) {
       tool_server_.publish_result(std::move(completion->document));
     }
   }
   const Time next_time = node_.poll();
-  update_result_duty();
+  update_result_writer_role();
   if (node_.get_exit()) {
     is_lingering_ = false;
     loop_.stop_running();
@@ -677,7 +677,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
     }
     is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();
     tool_server_.on_view_change();
-    update_result_duty();
+    update_result_writer_role();
     loop_.stop_running();
   }
 }

@@ -90,7 +90,7 @@ class RunSession final : private Environment {
   SessionEnd run_node();
 
   /// Stays until the neighbors know how the run ended, if it did, and until another thread has completed the
-  /// duty of get_result_exchange(), if the job has ended. Then delivers the queued messages and closes the
+  /// role of get_result_exchange(), if the job has ended. Then delivers the queued messages and closes the
   /// connections.
   void close_session();
 
@@ -124,7 +124,7 @@ class RunSession final : private Environment {
   Time poll_search_wait(Time deadline);
   void send_construction_notice(const Address& joiner);
   Time poll_lingering_node();
-  void update_result_duty();
+  void update_result_writer_role();
   void poll_signals();
   Time poll_joining(Time now);
   void join_found_member();
@@ -142,7 +142,7 @@ class RunSession final : private Environment {
   GuardedApplication application_;
   CpuMeter cpu_meter_;
   Node node_;
-  CrashTally crash_tally_{node_};
+  CrashCounter crash_counter_{node_};
   ToolServer tool_server_;
   MemoryAlerts memory_alerts_;
   HeapTrimmer heap_trimmer_;

@@ -19,7 +19,7 @@ void StartWatch::on_view(const View& view, const JobSettings& settings, Time now
   has_ended_ = view.has_seed_member() || get_tolerated_crash_count(view) > 0;
   needs_every_voter_ = view.voters.size() < 3;
   const bool has_lost_shard = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
-    return shard.replicas.empty() && !shard.frozen_holders.empty();
+    return shard.replicas.empty() && !shard.evicted_replicas.empty();
   });
   shard_loss_time_ = has_lost_shard ? std::min(shard_loss_time_, now) : never;
 }

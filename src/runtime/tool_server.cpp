@@ -21,12 +21,12 @@ bool needs_stored_result(const RunOutcome& outcome) {
 
 }  // namespace
 
-ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally,
+ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashCounter& crash_counter,
                        ProcessNonce nonce)
     : node_(&node),
       transport_(&transport),
       context_(&context),
-      crash_tally_(&crash_tally),
+      crash_counter_(&crash_counter),
       nonce_(nonce),
       random_generator_(generate_random_number()),
       proposal_strand_(get_thread_pool()) {}
@@ -77,7 +77,7 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
       }
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::crash_report:
-      crash_tally_->on_report(decode<CrashReport>(body));
+      crash_counter_->on_report(decode<CrashReport>(body));
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::timeline_request:
       return send_reply(source, header.request_id, context_->get_timeline_recorder().get_timeline());

@@ -6,7 +6,7 @@
 
 #include "client/tool_messages.hpp"
 #include "os/backoff.hpp"
-#include "runtime/crash_tally.hpp"
+#include "runtime/crash_counter.hpp"
 #include "runtime/node_context.hpp"
 #include "transport/transport.hpp"
 
@@ -15,7 +15,7 @@ namespace lifeline::detail {
 /// Answers the requests of tool_messages.hpp for one node.
 class ToolServer {
  public:
-  ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally,
+  ToolServer(Node& node, Transport& transport, NodeContext& context, CrashCounter& crash_counter,
              ProcessNonce nonce);
 
   /// Throws DecodeError if `body` is malformed or the type is unknown.
@@ -55,7 +55,7 @@ class ToolServer {
   Node* node_;
   Transport* transport_;
   NodeContext* context_;
-  CrashTally* crash_tally_;
+  CrashCounter* crash_counter_;
   ProcessNonce nonce_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.

@@ -20,7 +20,7 @@ bool is_capture_committed(const Primary& primary) {
 
 /// Whether the snapshot must be saved within the notice of leavers. Only primaries write then (R21).
 bool is_limited_by_notice(const View& view) {
-  return view.evacuation_snapshot != 0 || view.is_vacating;
+  return view.leave_snapshot != 0 || view.is_vacating;
 }
 
 }  // namespace

@@ -147,12 +147,13 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
     // holders as long as their notice permits.
     if (recovery.suspension &&
         (is_saved(view) ? may_end_run()
-                        : recovery.suspension->may_continue && view.list_frozen_holders().empty())) {
+                        : recovery.suspension->may_continue && view.list_evicted_replicas().empty())) {
       end_suspended_run(*recovery.suspension);
     }
     return;
   }
-  if (view.is_evacuating() || context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
+  if (view.is_saving_leave_snapshot() ||
+      context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
     request_snapshot();
   }
 }

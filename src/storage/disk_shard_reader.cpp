@@ -30,7 +30,7 @@ class DiskShardReader::EventQueue {
   /// The same, but returns false instead.
   bool push_event(LoadEvent event) {
     std::unique_lock lock(mutex_);
-    has_room_.wait(lock, [this] { return is_cancelled_ || size_ < max_queued_size; });
+    has_capacity_.wait(lock, [this] { return is_cancelled_ || size_ < max_queued_size; });
     if (is_cancelled_) {
       return false;
     }
@@ -50,19 +50,19 @@ class DiskShardReader::EventQueue {
     LoadEvent event = std::move(events_.front());
     events_.pop_front();
     size_ -= event.get_size();
-    has_room_.notify_one();
+    has_capacity_.notify_one();
     return event;
   }
 
   void cancel_load() {
     const std::scoped_lock lock(mutex_);
     is_cancelled_ = true;
-    has_room_.notify_one();
+    has_capacity_.notify_one();
   }
 
  private:
   std::mutex mutex_;
-  std::condition_variable has_room_;
+  std::condition_variable has_capacity_;
   std::deque<LoadEvent> events_;
   std::size_t size_ = 0;
   bool is_cancelled_ = false;

@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "objects/object_names.hpp"
+#include "object_store/object_names.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "objects/deferred_updates.hpp"
+#include "object_access/deferred_updates.hpp"
 #include "objects/object_service.hpp"
 #include "replication/replication.hpp"
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "objects/deferred_updates.hpp"
+#include "object_access/deferred_updates.hpp"
 #include "replication/shard_machine.hpp"
 #include "tasks/task_payload.hpp"
 #include "tasks/workers.hpp"

@@ -29,21 +29,21 @@ class CopyScheduler {
   /// Precedes all admissions, for each shard without a staying replica.
   void add_demand(const ShardConfig& shard) {
     for (const NodeId id : shard.replicas) {
-      links_[id].unrescued_bytes += shard.memory_bytes;
+      links_[id].uncopied_priority_bytes += shard.memory_bytes;
     }
   }
 
-  /// Leaves `shard` one learner, or none if each possible sender is busy with other rescue copies.
-  void admit_rescue_copy(ShardConfig& shard, bool may_change_primary) {
+  /// Leaves `shard` one learner, or none if each possible sender is busy with other priority copies.
+  void admit_priority_copy(ShardConfig& shard, bool may_change_primary) {
     const bool is_pinned =
         !may_change_primary || (shard.kind == ShardKind::tasks && shard.owner != NodeId::none);
     const bool is_running = get_start_epoch(shard) < epoch_;
-    // A new copy prefers the sender that the other rescue copies need least.
+    // A new copy prefers the sender that the other priority copies need least.
     const auto sender = std::ranges::min_element(
         shard.replicas.begin(), is_pinned ? shard.replicas.begin() + 1 : shard.replicas.end(), {},
         [&](NodeId id) {
           return std::tuple(is_busy(id, shard), !is_running || id != shard.get_primary(),
-                            links_[id].rescue_bytes, links_[id].unrescued_bytes);
+                            links_[id].priority_copy_bytes, links_[id].uncopied_priority_bytes);
         });
     if (is_busy(*sender, shard)) {
       shard.learners.clear();
@@ -57,7 +57,7 @@ class CopyScheduler {
     }
     select_learner(shard, 0);
     shard.learners.resize(1);
-    links_[shard.get_primary()].rescue_bytes += shard.memory_bytes;
+    links_[shard.get_primary()].priority_copy_bytes += shard.memory_bytes;
     reserve_links(shard, shard.learners.front(), 0);
   }
 
@@ -66,7 +66,7 @@ class CopyScheduler {
     select_learner(shard, index);
     const Learner learner = shard.learners[index];
     const std::size_t link_level = std::min(get_level(shard.get_primary()), get_level(learner.node));
-    // A cancellation discards the progress of a copy, which only a rescue copy justifies.
+    // A cancellation discards the progress of a copy, which only a priority copy justifies.
     if (link_level == 0 || (link_level < level && learner.since == epoch_)) {
       shard.learners.resize(index);
     } else {
@@ -78,8 +78,8 @@ class CopyScheduler {
   struct Link {
     std::size_t level = SIZE_MAX;  ///< Of the most urgent copy that the node sends or receives.
     std::uint64_t incoming_bytes = 0;
-    std::uint64_t rescue_bytes = 0;     ///< Of the rescue copies that the node sends.
-    std::uint64_t unrescued_bytes = 0;  ///< Of the node's replicas whose shards have no staying one.
+    std::uint64_t priority_copy_bytes = 0;      ///< Of the priority copies that the node sends.
+    std::uint64_t uncopied_priority_bytes = 0;  ///< Of the node's replicas whose shards have no staying one.
   };
 
   std::size_t get_level(NodeId node) { return links_[node].level; }
@@ -88,7 +88,8 @@ class CopyScheduler {
   /// go to the replica that is idle first.
   bool is_busy(NodeId sender, const ShardConfig& shard) {
     const Link& link = links_[sender];
-    return link.rescue_bytes > 0 && link.rescue_bytes + shard.memory_bytes > link.unrescued_bytes / 4;
+    return link.priority_copy_bytes > 0 &&
+           link.priority_copy_bytes + shard.memory_bytes > link.uncopied_priority_bytes / 4;
   }
 
   /// Moves the best of the learners from `index` on to `index`: the oldest, or else the least busy.
@@ -118,7 +119,7 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
       std::ranges::count_if(shard.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
 }
 
-bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive) {
+bool can_remove_node(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive) {
   bool awaits_copy = false;
   bool is_needed = view.is_voter(leaver);
   for (const ShardConfig& shard : view.shards) {
@@ -179,7 +180,7 @@ void order_copies(View& view, std::size_t replica_count, bool may_change_primari
         if (level > 0) {
           scheduler.admit_copy(*shard, admitted_count, level);
         } else {
-          scheduler.admit_rescue_copy(*shard, may_change_primaries);
+          scheduler.admit_priority_copy(*shard, may_change_primaries);
         }
       }
     }
@@ -196,7 +197,7 @@ bool has_urgent_handover(const View& view) {
   });
 }
 
-std::set<NodeId> find_rescue_nodes(const View& view) {
+std::set<NodeId> find_priority_copy_nodes(const View& view) {
   std::set<NodeId> nodes;
   for (const ShardConfig& shard : view.shards) {
     if (has_large_copy(shard) && count_staying_replicas(view, shard) == 0) {

@@ -10,20 +10,20 @@ namespace lifeline::detail {
 /// R52: removes the learners of large shards whose copies must wait for more urgent ones on the same nodes.
 /// The fewer staying replicas precede a copy, the more urgent it is.
 ///
-/// A *rescue copy* is the first copy of a large shard without a staying replica. A node sends few at a time,
-/// and they cancel the other large copies of both of their ends. If `may_change_primaries`, any idle replica
-/// becomes the primary to send one.
+/// A *priority copy* is the first copy of a large shard without a staying replica. A node sends few at a
+/// time, and they cancel the other large copies of both of their ends. If `may_change_primaries`, any idle
+/// replica becomes the primary to send one.
 void order_copies(View& view, std::size_t replica_count, bool may_change_primaries);
 
-/// Returns the senders and receivers of the rescue copies of `view`.
-std::set<NodeId> find_rescue_nodes(const View& view);
+/// Returns the senders and receivers of the priority copies of `view`.
+std::set<NodeId> find_priority_copy_nodes(const View& view);
 
 std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
 
 /// Whether the exit of `leaver` only lowers redundancy: it has no vote and no primary, and each of its shards
 /// has a staying replica that satisfies `is_alive`. That is called for the replicas of every shard, also if
 /// the result is false.
-bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive);
+bool can_remove_node(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive);
 
 /// Lists what `leaver` has not handed over, for the event log.
 std::string describe_duties(const View& view, NodeId leaver);

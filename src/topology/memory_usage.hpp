@@ -25,7 +25,7 @@ struct MemoryUsage {
   }
 
   /// A member keeps a replica for longer than it would accept one, so that small changes move none.
-  [[nodiscard]] bool has_room(std::uint64_t added_bytes, bool is_held) const {
+  [[nodiscard]] bool has_capacity(std::uint64_t added_bytes, bool is_held) const {
     return added_bytes == 0 || get_share(used_bytes + added_bytes) <= (is_held ? 15.0 / 16 : 7.0 / 8);
   }
 };

@@ -68,7 +68,7 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
     std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
     if (count_remaining(replicas) >= std::min(replica_count, count_remaining(shard.replicas))) {
       shard.replicas = std::move(replicas);
-      shard.release_frozen_holders();
+      shard.release_evicted_replicas();
       std::erase_if(shard.learners,
                     [&](const Learner& learner) { return change.promoted_nodes.contains(learner.node); });
     }
@@ -88,7 +88,7 @@ void apply_usages(View& next, const std::map<ShardId, ShardUsage>& usages) {
 void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
   for (const auto& [id, depth] : sealed_shards) {
     if (const ShardConfig& shard = next.get_shard(id);
-        shard.range.depth != depth || shard.replicas.empty() || !shard.frozen_holders.empty()) {
+        shard.range.depth != depth || shard.replicas.empty() || !shard.evicted_replicas.empty()) {
       continue;
     }
     ShardConfig& child = next.add_shard(next.get_shard(id).kind);
@@ -142,7 +142,7 @@ void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
         // An evicted leaver exits, unless R56 applies.
         if (is_evicted(replica) && !is_dead.at(replica) &&
             (shard.is_reviving || !next.find_member(replica)->is_leaving)) {
-          shard.frozen_holders.push_back(next.find_member(replica)->process.nonce);
+          shard.evicted_replicas.push_back(next.find_member(replica)->process.nonce);
         }
       }
     }
@@ -176,27 +176,28 @@ void apply_joins(View& next, const View& view, const ViewRequests& requests) {
   for (const auto& [nonce, process] : new_processes) {
     next.last_node_id = NodeId{to_number(next.last_node_id) + 1};
     // R152: a leaver without a replica could be removed before it learns of its admission.
-    next.members.push_back({.id = next.last_node_id,
-                            .process = process,
-                            .is_leaving = process.has_notice && view.list_frozen_holders().contains(nonce)});
+    next.members.push_back(
+        {.id = next.last_node_id,
+         .process = process,
+         .is_leaving = process.has_notice && view.list_evicted_replicas().contains(nonce)});
   }
 }
 
-/// R12, R98: the frozen holders become replicas again. No primary has begun to serve since the first of their
-/// evictions, so their logs are prefixes of one another.
+/// R12, R98: the evicted replicas become replicas again. No primary has begun to serve since the first of
+/// their evictions, so their logs are prefixes of one another.
 void revive_shards(View& next) {
   for (ShardConfig& shard : next.shards) {
     if (!shard.is_reviving) {
       continue;
     }
-    for (const ProcessNonce nonce : std::exchange(shard.frozen_holders, {})) {
+    for (const ProcessNonce nonce : std::exchange(shard.evicted_replicas, {})) {
       if (const Member* holder = next.find_process(nonce)) {
         shard.replicas.push_back(holder->id);
       } else {
-        shard.frozen_holders.push_back(nonce);
+        shard.evicted_replicas.push_back(nonce);
       }
     }
-    shard.is_reviving = !shard.frozen_holders.empty();
+    shard.is_reviving = !shard.evicted_replicas.empty();
   }
 }
 
@@ -237,7 +238,7 @@ void remove_finished_leavers(View& next, const View& view, const std::set<NodeId
   // R213: members without the job directory need a writer for their last snapshots.
   if (const Member* holder = next.find_directory_holder();
       holder != nullptr && holder->is_leaving && next.has_seed_member() &&
-      (view.is_evacuating() || view.is_stopping() || next.are_all_leaving())) {
+      (view.is_saving_leave_snapshot() || view.is_stopping() || next.are_all_leaving())) {
     for (const Member& member : next.members) {
       if (member.process.has_shared_directory) {
         needed_nodes.insert(member.id);

@@ -34,10 +34,11 @@ MemoryUsages measure_candidates(const View& view, const std::set<NodeId>& link_e
 /// again tries another relay.
 NodeId choose_relay(const View& view, const ShardConfig& shard, const ShardConfig& previous,
                     const MemoryUsages& candidates) {
-  auto nodes = std::views::keys(candidates) | std::views::filter([&](NodeId id) {
-                 return !shard.has_frozen_holder(view.find_member(id)->process.nonce) &&
-                        candidates.at(id).has_room(shard.memory_bytes, previous.find_learner(id) != nullptr);
-               });
+  auto nodes =
+      std::views::keys(candidates) | std::views::filter([&](NodeId id) {
+        return !shard.has_evicted_replica(view.find_member(id)->process.nonce) &&
+               candidates.at(id).has_capacity(shard.memory_bytes, previous.find_learner(id) != nullptr);
+      });
   const auto best = std::ranges::min_element(nodes, {}, [&](NodeId id) {
     return std::tuple(previous.find_learner(id) == nullptr, view.find_member(id)->is_leaving,
                       hash_pair(to_number(id), to_number(shard.get_primary())));

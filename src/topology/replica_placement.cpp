@@ -316,11 +316,11 @@ class TargetSelector {
     return target;
   }
 
-  /// R98: as a learner, a frozen holder would delete what may be the last copy.
+  /// R98: as a learner, an evicted replica would delete what may be the last copy.
   [[nodiscard]] bool can_hold(const ShardConfig& shard, const Candidate& candidate) const {
-    return !shard.has_frozen_holder(candidate.member->process.nonce) &&
+    return !shard.has_evicted_replica(candidate.member->process.nonce) &&
            (candidate.id == shard.owner ||
-            get_usage(&candidate).has_room(shard.memory_bytes, is_holder(shard, candidate.id)));
+            get_usage(&candidate).has_capacity(shard.memory_bytes, is_holder(shard, candidate.id)));
   }
 
   [[nodiscard]] const Candidate* find_preferred(const ShardConfig& shard, const std::vector<NodeId>& nodes,
@@ -393,7 +393,7 @@ class TargetSelector {
         *std::ranges::min_element(domains_.get_candidates(), {}, [&](const Candidate& other) {
           return std::pair(!is_holder(shard, other.id), get_usage(&other).get_pressure(shard.memory_bytes));
         });
-    return shard.has_frozen_holder(best.member->process.nonce) ? nullptr : &best;
+    return shard.has_evicted_replica(best.member->process.nonce) ? nullptr : &best;
   }
 
   const View& view_;
@@ -425,9 +425,9 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
 
 /// R98: lets a shard commit on an incomplete set if it can get no further replica, or if a snapshot cannot
 /// wait for that.
-void release_frozen_holders(ShardConfig& shard, bool is_evacuating) {
-  if (!shard.replicas.empty() && (shard.learners.empty() || is_evacuating)) {
-    shard.release_frozen_holders();
+void release_evicted_replicas(ShardConfig& shard, bool is_saving_leave_snapshot) {
+  if (!shard.replicas.empty() && (shard.learners.empty() || is_saving_leave_snapshot)) {
+    shard.release_evicted_replicas();
   }
 }
 
@@ -466,12 +466,12 @@ void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureD
 }
 
 /// R282: whether `shard` replaces a silent replica for which tasks wait. A large one would take longer for
-/// its copy than for the eviction, and one with frozen holders commits nothing until those are replaced
+/// its copy than for the eviction, and one with evicted replicas commits nothing until those are replaced
 /// (R98).
 bool replaces_awaited_replicas(const ShardConfig& shard) {
   constexpr std::uint64_t max_memory_bytes = std::uint64_t{32} << 20U;
   return shard.kind == ShardKind::objects && shard.memory_bytes <= max_memory_bytes &&
-         shard.frozen_holders.empty();
+         shard.evicted_replicas.empty();
 }
 
 /// R282: the silent primary becomes a backup, and stays one until a learner with the whole log replaces it.
@@ -517,16 +517,17 @@ bool must_start_pending(const ShardConfig& shard, const View& view, std::uint32_
 void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
                     const ViewRequests& requests) {
   // R21: the copies to the staying members begin at once, but the leavers write the snapshot.
-  const bool begins_evacuation = view.evacuation_snapshot == 0 && view.needs_evacuation();
-  const bool keeps_replicas = begins_evacuation || (view.is_evacuating() && view.needs_evacuation());
-  if (begins_evacuation) {
+  const bool begins_leave_snapshot = view.leave_snapshot == 0 && view.needs_leave_snapshot();
+  const bool keeps_replicas =
+      begins_leave_snapshot || (view.is_saving_leave_snapshot() && view.needs_leave_snapshot());
+  if (begins_leave_snapshot) {
     spread_primaries(view);
   }
   const FailureDomains domains(view.members);
   if (domains.get_candidates().empty()) {
     for (ShardConfig& shard : view.shards) {
       shard.learners.clear();  // No leaver hands over to another.
-      release_frozen_holders(shard, false);
+      release_evicted_replicas(shard, false);
     }
     return;
   }
@@ -562,7 +563,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
       add_learners(shard, target, view.epoch);
-      release_frozen_holders(shard, keeps_replicas);
+      release_evicted_replicas(shard, keeps_replicas);
       if (!keeps_replicas) {
         hand_over_shard(shard, target, domains, requests.retained_leavers);
         if (replaces_awaited_replicas(shard)) {

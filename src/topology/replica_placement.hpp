@@ -13,8 +13,9 @@ namespace lifeline::detail {
 /// commits each transfer on all of its replicas. Large shards get their learners in the order of
 /// order_copies().
 ///
-/// While View::is_evacuating(), no replica is dropped and no primary changes. The same holds for the replicas
-/// and primaries of `requests.retained_leavers`, except that another leaver may take over a rescue copy.
+/// While View::is_saving_leave_snapshot(), no replica is dropped and no primary changes. The same holds for
+/// the replicas and primaries of `requests.retained_leavers`, except that another leaver may take over a
+/// priority copy.
 ///
 /// A shard from id `first_new_shard` on is empty, so its whole target set is in sync at once. That set
 /// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a

@@ -14,8 +14,8 @@ void check_holders(const View& next, const ShardConfig& shard) {
   for (const NodeId id : holders) {
     check_invariant(next.find_member(id) != nullptr && std::ranges::count(holders, id) == 1,
                     "the replicas and learners of a shard are distinct members");
-    check_invariant(!shard.has_frozen_holder(next.find_member(id)->process.nonce),
-                    "a frozen holder is neither a replica nor a learner");
+    check_invariant(!shard.has_evicted_replica(next.find_member(id)->process.nonce),
+                    "an evicted replica is neither a replica nor a learner");
   }
   check_invariant(shard.is_unloaded ? holders.empty() : shard.loader == NodeId::none,
                   "an unloaded shard has no replica, and a loaded one no loader");
@@ -35,9 +35,9 @@ void check_successor(const View& next, const ShardConfig& previous, const ShardC
           std::ranges::all_of(shard.replicas,
                               [&](NodeId id) {
                                 return previous.has_replica(id) || previous.find_learner(id) != nullptr ||
-                                       previous.has_frozen_holder(next.find_member(id)->process.nonce);
+                                       previous.has_evicted_replica(next.find_member(id)->process.nonce);
                               }),
-      "a new replica of an available shard was its learner or frozen holder");
+      "a new replica of an available shard was its learner or evicted replica");
 }
 
 }  // namespace
@@ -65,7 +65,7 @@ void check_planned_view(const View& view, const View& next) {
                                               [&](NodeId id) {
                                                 const ShardConfig& parent = view.get_shard(shard.parent);
                                                 return parent.replicas.empty() ||
-                                                       !parent.frozen_holders.empty() ||
+                                                       !parent.evicted_replicas.empty() ||
                                                        parent.has_replica(id) ||
                                                        parent.find_learner(id) != nullptr;
                                               }),

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
-#include "objects/routing_table.hpp"
+#include "object_store/routing_table.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {

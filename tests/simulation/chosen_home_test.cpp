@@ -1,6 +1,6 @@
 // The named scenarios of rule R87: tasks have only the names of objects with chosen homes. When the job
 // finishes, the object checker requires each task's update in them exactly once.
-#include "objects/routing_table.hpp"
+#include "object_store/routing_table.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
 

@@ -476,7 +476,7 @@ TEST_P(ClientLogs, LeaversThatExitWithTheLastCopiesKeepTheirUpdates) {
   restart_and_increment();
 }
 
-TEST_P(ClientLogs, FrozenHoldersThatOutlastAllOtherNodesKeepTheUpdates) {
+TEST_P(ClientLogs, EvictedReplicasThatOutlastAllOtherNodesKeepTheUpdates) {
   start_run(7, 60s);
   create_counters();
   increment_counters();
@@ -486,23 +486,23 @@ TEST_P(ClientLogs, FrozenHoldersThatOutlastAllOtherNodesKeepTheUpdates) {
   restart_and_increment();
 }
 
-TEST_P(ClientLogs, R92LeaversWaitForFrozenHoldersUntilTheEndOfTheNotice) {
+TEST_P(ClientLogs, R92LeaversWaitForEvictedReplicasUntilTheEndOfTheNotice) {
   start_run(7, 60s);
   create_counters();
   reclaim_others_during_pause(12200ms);
   wait_until([&] { return get_view().recovery.suspension.has_value(); });
-  ASSERT_FALSE(get_view().list_frozen_holders().empty());
+  ASSERT_FALSE(get_view().list_evicted_replicas().empty());
   // R123: the holders return after the leavers' request, and take over.
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(ClientLogs, R92FrozenHoldersThatReturnWithANoticeCompleteTheFinalSnapshot) {
+TEST_P(ClientLogs, R92EvictedReplicasThatReturnWithANoticeCompleteTheFinalSnapshot) {
   start_run(7, 60s);
   create_counters();
   const ProcessList holders = get_first_replica_set();
   reclaim_others_during_pause(12200ms);
   wait_until([&] { return get_view().recovery.suspension.has_value(); });
-  ASSERT_FALSE(get_view().list_frozen_holders().empty());
+  ASSERT_FALSE(get_view().list_evicted_replicas().empty());
   get_faults().reclaim_processes(holders);
   ASSERT_EQ(finish_run(), RunStatus::suspended);
   ASSERT_TRUE(get_view().has_final_snapshot());

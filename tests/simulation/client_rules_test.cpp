@@ -4,7 +4,7 @@
 
 #include "core/check.hpp"
 #include "membership/messages.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {

@@ -120,9 +120,9 @@ TEST_P(EvictedReplica, SlowCopyStallsTheShardForOneLease) {
   block_copies(8s);
   wait_for_eviction();
   get_cluster().run_for(get_settings().job.lease * 3 / 4);
-  EXPECT_EQ(get_selected_config().frozen_holders.size(), 1U);
+  EXPECT_EQ(get_selected_config().evicted_replicas.size(), 1U);
   get_cluster().run_for(get_settings().job.lease / 2);
-  EXPECT_TRUE(get_selected_config().frozen_holders.empty());
+  EXPECT_TRUE(get_selected_config().evicted_replicas.empty());
   EXPECT_EQ(get_selected_config().replicas.size(), 2U);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }

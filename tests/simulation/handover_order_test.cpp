@@ -1,7 +1,7 @@
 // The named scenarios of rules R52 and R53: leaves whose state exceeds what the links carry within a notice.
 #include <gmock/gmock.h>
 
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "../unit/known_issue.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {

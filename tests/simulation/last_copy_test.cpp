@@ -290,7 +290,7 @@ TEST_P(LastCopy, R98OtherHoldersKeepTheShardIfTheFirstToReturnCrashes) {
   }
 }
 
-TEST_P(LastCopy, R56FrozenHoldersWithANoticeHandOver) {
+TEST_P(LastCopy, R56EvictedReplicasWithANoticeHandOver) {
   // The notice arrives during the pause, or after the eviction while the next admission is delayed.
   for (const bool is_notice_late : {false, true}) {
     start_run_with_clients(7, 12s);
@@ -306,7 +306,7 @@ TEST_P(LastCopy, R56FrozenHoldersWithANoticeHandOver) {
   }
 }
 
-TEST_P(LastCopy, LossCheckerCatchesFrozenHoldersThatNeverRejoin) {
+TEST_P(LastCopy, LossCheckerCatchesEvictedReplicasThatNeverRejoin) {
   start_run_with_clients(7);
   LossChecker checker(get_cluster(), get_faults().get_budget());
   get_cluster().add_observer(checker);
@@ -348,7 +348,7 @@ TEST_P(LastCopy, LossCheckerExcusesTheCrashOfTheOnlyVoterUntilItsSuccessorHasThe
   }
 }
 
-TEST_P(LastCopy, R56FrozenHolderReturnsAfterAllItsVotersHaveLeft) {
+TEST_P(LastCopy, R56EvictedReplicaReturnsAfterAllItsVotersHaveLeft) {
   get_settings().job.replica_count = 1;
   start_run_with_clients(3, 30s);
   const ProcessList voters = get_processes(get_view().voters);
@@ -366,7 +366,7 @@ TEST_P(LastCopy, R56FrozenHolderReturnsAfterAllItsVotersHaveLeft) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(LastCopy, R56FrozenHolderThatIsNotAdmittedReportsNoSuccess) {
+TEST_P(LastCopy, R56EvictedReplicaThatIsNotAdmittedReportsNoSuccess) {
   start_run_with_clients(7);
   const ProcessList holders = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
   get_faults().pause_processes(holders, 4s);
@@ -406,7 +406,7 @@ TEST_P(LastCopy, RecoveryTimeoutRunsThroughChangesOfTheCoordinator) {
   EXPECT_EQ(finish_run(), RunStatus::lost);
 }
 
-TEST_P(LastCopy, PauseOfTheWholeJobLeavesFrozenHoldersTimeToReturn) {
+TEST_P(LastCopy, PauseOfTheWholeJobLeavesEvictedReplicasTimeToReturn) {
   start_run_with_clients(7);
   const ShardId shard = select_shard(ShardKind::objects);
   const ProcessList holders = get_processes(get_config(shard).replicas);

@@ -3,9 +3,9 @@
 
 #include "core/check.hpp"
 #include "membership/messages.hpp"
-#include "objects/messages.hpp"
-#include "objects/object_machine.hpp"
-#include "objects/request_stream.hpp"
+#include "object_store/messages.hpp"
+#include "object_store/object_machine.hpp"
+#include "object_store/request_stream.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
 

@@ -93,11 +93,11 @@ class PartialPartition : public Scenario {
     });
   }
 
-  /// Requires that all processes have their notice, and that `last_holder` is one of three frozen holders.
+  /// Requires that all processes have their notice, and that `last_holder` is one of three evicted replicas.
   void expect_return_as_leavers(Process& last_holder) {
     // The last holder to return is no longer needed, and would be admitted as any other process.
     get_faults().crash_processes({&last_holder}, CloseMode::silent);
-    wait_until([&] { return get_view().list_frozen_holders().empty(); });
+    wait_until([&] { return get_view().list_evicted_replicas().empty(); });
     EXPECT_TRUE(get_view().are_all_leaving());
     EXPECT_EQ(finish_run(), RunStatus::suspended);
     EXPECT_TRUE(get_view().has_final_snapshot());
@@ -144,7 +144,7 @@ class PartialPartition : public Scenario {
     break_links({silent_holder}, peers, 8s);
     wait_until([&] { return !get_config(shard->id).has_replica(shard->replicas.at(replica_index)); },
                2 * get_settings().job.lease);
-    EXPECT_EQ(get_config(shard->id).frozen_holders.size(), holders.size());
+    EXPECT_EQ(get_config(shard->id).evicted_replicas.size(), holders.size());
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
 
@@ -214,14 +214,14 @@ TEST_P(PartialPartition, R152EvictedLeaversReturnAsLeavers) {
   ASSERT_NE(shard, get_view().shards.end());
   const ProcessList holders = get_processes(shard->replicas);
   get_faults().isolate_processes(holders, 4s);
-  wait_until([&] { return !get_view().list_frozen_holders().empty(); });
+  wait_until([&] { return !get_view().list_evicted_replicas().empty(); });
   expect_return_as_leavers(*holders.back());
 }
 
 TEST_P(PartialPartition, R152HoldersWithANoticeAfterTheirEvictionReturnAsLeavers) {
   const ProcessList nodes = start_run_with_clients(7);
   get_faults().isolate_processes({nodes[0], nodes[1], nodes[2]}, 4s);
-  wait_until([&] { return !get_view().list_frozen_holders().empty(); });
+  wait_until([&] { return !get_view().list_evicted_replicas().empty(); });
   get_faults().reclaim_processes(nodes);
   expect_return_as_leavers(*nodes[2]);
 }

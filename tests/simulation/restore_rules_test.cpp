@@ -84,7 +84,7 @@ TEST_P(RestoreRules, R22LoaderThatIsFencedBeforeItLearnsOfItsPromotionKeepsTheSh
     return report && packet.source == loader.get_endpoint() && !report->loaded_shards.empty();
   });
   get_faults().pause_processes({&loader}, 5s);
-  wait_until([&] { return !get_config(shard).frozen_holders.empty(); });
+  wait_until([&] { return !get_config(shard).evicted_replicas.empty(); });
   wait_for_branch("frozen_replica_resumed");
   expect_exact_end();
 }

@@ -2,7 +2,7 @@
 // storage, and final ones.
 #include "../unit/known_issue.hpp"
 #include "core/check.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
 #include "snapshots/shard_saver.hpp"
@@ -269,7 +269,7 @@ TEST_P(SnapshotRules, R31LeaverExitsAfterASecondIfNoFurtherNoticeComes) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(SnapshotRules, R32FinalSnapshotReplacesThatOfTheEvacuation) {
+TEST_P(SnapshotRules, R32FinalSnapshotReplacesThatOfTheLeavers) {
   start_slow_run(8, 3s);
   wait_for_snapshot(request_snapshot());
   reclaim_all_nodes(50ms);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "membership/messages.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
 

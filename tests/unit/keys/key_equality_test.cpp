@@ -7,7 +7,7 @@
 #include "../objects/sequential_objects.hpp"
 #include "lifeline/cache.hpp"
 #include "lifeline/detail/record_buffer.hpp"
-#include "objects/object_names.hpp"
+#include "object_store/object_names.hpp"
 
 namespace lifeline::detail {
 namespace {

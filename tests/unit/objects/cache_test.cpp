@@ -5,7 +5,7 @@
 #include <thread>
 #include <unordered_set>
 
-#include "objects/rollback_access.hpp"
+#include "object_access/rollback_access.hpp"
 #include "sequential_objects.hpp"
 
 namespace lifeline::detail {

@@ -7,8 +7,8 @@
 #include <random>
 
 #include "lifeline/global_ref.hpp"
+#include "object_store/object_state.hpp"
 #include "objects/call_router.hpp"
-#include "objects/object_state.hpp"
 
 namespace lifeline::detail {
 

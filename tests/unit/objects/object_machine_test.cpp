@@ -1,12 +1,12 @@
-#include "objects/object_machine.hpp"
+#include "object_store/object_machine.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
 #include "lifeline/global_ref.hpp"
-#include "objects/packed_updates.hpp"
-#include "objects/request_stream.hpp"
+#include "object_store/packed_updates.hpp"
+#include "object_store/request_stream.hpp"
 #include "replication/replica.hpp"
 
 namespace lifeline::detail {

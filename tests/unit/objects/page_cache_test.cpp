@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "objects/object_table.hpp"
+#include "object_store/object_table.hpp"
 #include "sequential_objects.hpp"
 
 namespace lifeline::detail {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "lifeline/global_ref.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 
 namespace lifeline {
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "lifeline/global_ref.hpp"
-#include "objects/journal_replay.hpp"
-#include "objects/object_state.hpp"
+#include "object_store/journal_replay.hpp"
+#include "object_store/object_state.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "objects/object_store.hpp"
+#include "object_store/object_store.hpp"
 #include "sequential_objects.hpp"
 
 namespace lifeline::detail {

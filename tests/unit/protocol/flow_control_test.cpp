@@ -2,7 +2,7 @@
 #include "membership/flow_control.hpp"
 
 #include "keys/messages.hpp"
-#include "objects/messages.hpp"
+#include "object_store/messages.hpp"
 #include "recording_member.hpp"
 #include "replication/messages.hpp"
 

@@ -1,6 +1,6 @@
 #include "objects/read_batcher.hpp"
 
-#include "objects/operation.hpp"
+#include "object_store/operation.hpp"
 #include "recording_member.hpp"
 
 namespace lifeline::detail {

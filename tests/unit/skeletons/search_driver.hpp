@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "lifeline/skeletons.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 
 namespace lifeline::testing {
 

@@ -379,7 +379,7 @@ TEST(ViewInvariants, RefuseEachFaultyPlan) {
       [](View& next) { next.members.back().task_shard = ShardId::none; },
       [](View& next) { next.shards.front().replicas.push_back(NodeId{3}); },
       [](View& next) { next.shards.front().learners.push_back({.node = NodeId{1}}); },
-      [](View& next) { next.shards.front().frozen_holders.push_back(next.members.front().process.nonce); },
+      [](View& next) { next.shards.front().evicted_replicas.push_back(next.members.front().process.nonce); },
       [](View& next) { std::ranges::reverse(next.shards.front().replicas); },
       [](View& next) { next.get_shard(retiring_shard).kind = ShardKind::objects; },
       [](View& next) {

@@ -206,14 +206,14 @@ TEST_F(PoolPlacement, DirectoryFindsTheOneShardOfAHashAfterUnevenSplits) {
   }
 }
 
-TEST(LeaverExit, R52LeaverWhoseCopyAwaitsMoreUrgentOnesIsDispensable) {
+TEST(LeaverExit, R52LeaverWhoseCopyAwaitsMoreUrgentOnesCanBeRemoved) {
   const NodeId primary{1};
   const NodeId leaver{2};
   const View view{.members = {{.id = primary}, {.id = leaver, .is_leaving = true}},
                   .voters = {primary},
                   .shards = {{.replicas = {primary, leaver}, .memory_bytes = std::uint64_t{4} << 20U}}};
-  EXPECT_TRUE(is_dispensable(view, leaver, [](NodeId /*node*/) { return true; }));
-  EXPECT_FALSE(is_dispensable(view, leaver, [](NodeId /*node*/) { return false; }));
+  EXPECT_TRUE(can_remove_node(view, leaver, [](NodeId /*node*/) { return true; }));
+  EXPECT_FALSE(can_remove_node(view, leaver, [](NodeId /*node*/) { return false; }));
 }
 
 }  // namespace

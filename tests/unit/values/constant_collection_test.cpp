@@ -2,8 +2,8 @@
 
 #include <lifeline/lifeline.hpp>
 
-#include "objects/object_store.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
+#include "object_store/object_store.hpp"
 
 namespace lifeline::detail {
 namespace {

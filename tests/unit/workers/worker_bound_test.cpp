@@ -6,7 +6,7 @@
 
 #include "lifeline/cache.hpp"
 #include "lifeline/global_ref.hpp"
-#include "objects/worker_access.hpp"
+#include "object_access/worker_access.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -1,0 +1,28 @@
+lifeline_add_layer(object_store
+  SOURCES
+    constant_references.cpp
+    decoded_state.cpp
+    journal_replay.cpp
+    object_machine.cpp
+    object_names.cpp
+    object_page.cpp
+    object_state.cpp
+    object_store.cpp
+    object_store_accumulators.cpp
+    object_store_held_updates.cpp
+    object_store_marks.cpp
+    object_store_references.cpp
+    object_store_set_up.cpp
+    object_store_uncommitted.cpp
+    object_table.cpp
+    operation.cpp
+    packed_updates.cpp
+    provisional_update.cpp
+    request_stream.cpp
+    routing_table.cpp
+    shard_log.cpp
+    state_traits.cpp
+    table_page.cpp
+    type_registry.cpp
+    uncommitted_updates.cpp
+  DEPENDS lifeline_values external_xxhash)

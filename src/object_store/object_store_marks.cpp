@@ -1,0 +1,157 @@
+// The part of ObjectStore that tracks provisional updates. Marks are objects of two hidden groups, so
+// captures and snapshots hold them.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "object_store/object_store.hpp"
+
+namespace lifeline::detail {
+
+std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& address) const {
+  const std::optional<StoredObject> mark = find_object({.address = address, .group = mark_group});
+  return !mark ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state));
+}
+
+CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
+  const std::optional<ProvisionalMark> mark = key.group == 0 ? find_mark(key.address) : std::nullopt;
+  if (!mark) {
+    return CallStatus::ok;
+  }
+  return mark->proposer == version_1_proposer ? CallStatus::version_1_provisional
+                                              : CallStatus::still_provisional;
+}
+
+void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
+  put_object({.address = address, .group = mark_group}, 0, encode(mark));
+  announce_if_watched(address);
+}
+
+void ObjectStore::erase_mark(const ObjectAddress& address) {
+  for (const std::uint64_t group : {mark_group, provisional_read_group}) {
+    if (!remove_object({.address = address, .group = group})) {
+      return;
+    }
+    announce_if_watched(address);
+  }
+}
+
+void ObjectStore::erase_marks() {
+  std::vector<ObjectAddress> addresses;
+  if (has_marks()) {
+    groups_.at(mark_group).visit_objects([&](const StoredObject& mark) {
+      addresses.push_back({.id_high = mark.id_high, .id_low = mark.id_low});
+    });
+  }
+  for (const ObjectAddress& address : addresses) {
+    erase_mark(address);
+  }
+}
+
+void ObjectStore::announce_if_watched(const ObjectAddress& address) {
+  if (const std::optional<StoredObject> record = find_object({.address = address});
+      record && record->is_watched) {
+    changed_records_.insert(address);
+  }
+}
+
+BytesView ObjectStore::get_committed_record(const Operation& watch, const StoredObject& record) {
+  const std::optional<ProvisionalMark> mark = find_mark(watch.key.address);
+  if (!mark) {
+    return record.state;
+  }
+  changed_records_.insert(watch.key.address);
+  result_ = combine_records(watch.type, watch.argument, mark->committed_record);
+  return result_;
+}
+
+OperationResult ObjectStore::execute_provisional_update(const Operation& operation,
+                                                        const StoredObject* object) {
+  const ObjectAddress& address = operation.key.address;
+  const auto [proposer, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
+  const std::optional<ProvisionalMark> previous_mark = find_mark(address);
+  const Bytes previous_state(object == nullptr ? BytesView() : object->state);
+  const Operation update{{.key = operation.key, .type = operation.type, .opcode = opcode}, operand};
+  OperationResult result = opcode == Opcode::create ? OperationResult{create_object(update, object)}
+                                                    : execute_registered(update, object, false);
+  if (result.status != CallStatus::ok && result.status != CallStatus::already_exists) {
+    return result;
+  }
+  const BytesView state = find_object(operation.key).value().state;
+  const bool has_changed = state != previous_state;
+  if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
+      (has_changed || previous_mark)) {
+    ProvisionalMark mark{.proposer = proposer};
+    if (is_record_type(operation.type)) {
+      mark.committed_record = previous_mark ? previous_mark->committed_record : previous_state;
+    }
+    store_mark(address, mark);
+    result.status = has_changed ? CallStatus::became_provisional : CallStatus::still_provisional;
+  } else if (previous_mark && opcode == Opcode::combine && is_record_type(operation.type)) {
+    // A worse value can still be the best committed one, so its task must confirm it.
+    result.status = CallStatus::still_provisional;
+  }
+  return result;
+}
+
+void ObjectStore::confirm_value(const Operation& operation) {
+  std::optional<ProvisionalMark> mark = find_mark(operation.key.address);
+  if (!mark) {
+    return;
+  }
+  const BytesView state = find_object(operation.key).value().state;
+  if (get_value_key(operation.type, state) == get_value_key(operation.type, operation.argument)) {
+    erase_mark(operation.key.address);
+  } else if (is_record_type(operation.type)) {
+    mark->committed_record = combine_records(operation.type, mark->committed_record, operation.argument);
+    store_mark(operation.key.address, *mark);
+  }
+}
+
+void ObjectStore::note_provisional_read(const Operation& operation) {
+  const auto read = decode<ProvisionalRead>(operation.argument);
+  if (find_mark(operation.key.address) &&
+      get_value_key(operation.type, find_object(operation.key).value().state) == read.value_key) {
+    put_object({.address = operation.key.address, .group = provisional_read_group}, 0, read.object_name);
+  }
+}
+
+void ObjectStore::mark_version_1_values() {
+  const auto visit_objects = [this](std::uint64_t group, const auto& visit) {
+    if (const auto entry = groups_.find(group); entry != groups_.end()) {
+      entry->second.visit_objects(visit);
+    }
+  };
+  std::set<std::uint64_t> step_hashes;
+  visit_objects(set_up_group, [&](const StoredObject& step) { step_hashes.insert(step.type); });
+  visit_objects(0, [&](const StoredObject& object) {
+    const ObjectAddress address{.id_high = object.id_high, .id_low = object.id_low};
+    const BytesView state = object.state;
+    const auto is_stored_by_set_up = [&](Opcode opcode) {
+      return step_hashes.contains(hash_set_up_step(address, opcode, state));
+    };
+    if (can_be_provisional(object.type) &&
+        get_value_key(object.type, state) != get_value_key(object.type, {}) &&
+        std::ranges::none_of(std::array{Opcode::create, Opcode::write, Opcode::combine},
+                             is_stored_by_set_up)) {
+      store_mark(address, {.proposer = version_1_proposer});
+    }
+  });
+}
+
+std::optional<std::string> ObjectStore::describe_provisional_read() const {
+  const auto group = groups_.find(provisional_read_group);
+  if (group == groups_.end() || group->second.get_size().object_count == 0) {
+    return std::nullopt;
+  }
+  BytesView name;
+  group->second.visit_objects([&](const StoredObject& read) { name = read.state; });
+  return fmt::format(
+      "rolled_back_update_read: a task was rolled back after it had updated {}, and no repeated task stored "
+      "that value again, although tasks have read it. If they pruned by it, the result lacks a part of the "
+      "search. Prune by `get_cached_bound` of a record, or remove duplicates with `claim` of a Table. If the "
+      "result does not depend on which task stored a value, use `read_uncommitted`",
+      name);
+}
+
+}  // namespace lifeline::detail
