@@ -28,7 +28,6 @@ endif()
 if(LIFELINE_BUILD_TESTS)
   enable_testing()
   include(cmake/testing.cmake)
-  lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster
-                              tests/cluster/outages/known_issues tests/fuzz tests/nfs benchmarks/*
-                              tools/*)
+  lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster tests/fuzz tests/nfs
+                              benchmarks/* tools/*)
 endif()

@@ -21,7 +21,7 @@ The check is off in the ordinary seeds, whose slow disks and links it would most
 | e13a3b1 | 16 of 600 |
 | With R54 to R58 | 9 of 9,500 |
 
-Of those nine, three were [a crash during a rejecting partition](bug-rejecting-partition-and-crash-end-run.md), three [a departed joiner and one crash](bug-departed-joiners-lose-shard.md), and two a
+Of those nine, three were [a crash during a rejecting partition](bugs/rejecting-partition-and-crash-end-run.md), three [a departed joiner and one crash](bugs/departed-joiners-lose-shard.md), and two a
 replacement at the end of the notice, which R79 covers. The last was the checker's mistake: the successor of a crashed coordinator had adopted its proposal.
 
 ## What it does not see

@@ -49,7 +49,7 @@ A task's `update_min` or `update_max` conflicts for the rest of the run, not onl
 
 ## The automatic replay was withdrawn
 
-A third model then found that a [repeated task overwrites a replayed write](bug-repeated-task-overwrites-replayed-write.md), again silently. Each round of
+A third model then found that a [repeated task overwrites a replayed write](bugs/repeated-task-overwrites-replayed-write.md), again silently. Each round of
 testing had found another way in which repeated work sees a client's later update, and a silent loss is worse than the wait that it replaced. So journals
 lift no marker, and only `lifeline restart` replays them. The simulator still checks that a replay with a proof is complete.
 
@@ -57,14 +57,14 @@ Not tried: an automatic replay if no task or set-up code has used any object of 
 
 ## What remains
 
-- An update whose result depends on unsaved set-up code or a later round [is skipped](bug-replay-skips-update-after-task.md).
+- An update whose result depends on unsaved set-up code or a later round [is skipped](bugs/replay-skips-update-after-task.md).
 - With `ulimit -d` at 256 MiB, the 1.9 million reads still ended one of three nodes with `std::bad_alloc` in one of two runs, and no update was lost. They now take a node from 17 MB to 57 MB, but the
-  stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor. That is [fixed](bug-data-limit.md).
+  stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor. That is [fixed](bugs/data-limit.md).
 - A repeated task may read a value that a client stored after the task's first execution, even in a later round. Reads of tasks are not log entries, and tracking them would block every job that a client steers.
 
 ## Cost
 
-[Up to 32 MiB](bug-large-journal-is-dropped.md) for a node's primaries. A client's read is a log entry with its operations instead of a barrier, and each replica executes it.
+[Up to 32 MiB](bugs/large-journal-is-dropped.md) for a node's primaries. A client's read is a log entry with its operations instead of a barrier, and each replica executes it.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A replay of client journals that is deferred to each update's round
 
-This was an attempt to fix [the overwritten](bug-repeated-task-overwrites-replayed-write.md) and [the skipped](bug-replay-skips-update-after-task.md) updates. It was rejected.
+This was an attempt to fix [the overwritten](bugs/repeated-task-overwrites-replayed-write.md) and [the skipped](bugs/replay-skips-update-after-task.md) updates. It was rejected.
 
 ## The prototype
 

@@ -31,4 +31,4 @@ founding. It costs one view per job, and none for a program that derives nothing
   functions are now looked up by name.
 - A class without a default constructor is not serializable, so the tables of `lifeline-uts` counted as private, and a geometric tree was refused on mixed processors. It now declares them.
 
-A field that `make_search` leaves uninitialized would differ on equal machines. The stack is zeroed before the call, which covers [only some partly filled arrays](bug-uninitialized-element-refuses-nodes.md).
+A field that `make_search` leaves uninitialized would differ on equal machines. The stack is zeroed before the call, which covers [only some partly filled arrays](bugs/uninitialized-element-refuses-nodes.md).

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`0,101,102` is a weighted edge or a numbered one. Seven fixes, from [the first](bug-edge-list-index-column.md) to [the last](bug-edge-list-unknown-column-names.md), had
+`0,101,102` is a weighted edge or a numbered one. Seven fixes, from [the first](bugs/edge-list-index-column.md) to [the last](bugs/edge-list-unknown-column-names.md), had
 grown to 120 lines of English column names and tests of the values. Numbered rows without a header, or under `V1,V2,V3`, still gave a wrong optimum with exit code 0.
 
 ## Options

@@ -1,5 +1,5 @@
 // Keeps the threads that only gain speed from exhausting a limit of threads or of address space. The reserve
-// consists of blocked threads, which end as soon as any thread cannot start. See journal/bug-thread-limit.md.
+// consists of blocked threads, which end as soon as any thread cannot start (journal/bugs/thread-limit.md).
 #pragma once
 
 #include <cstddef>

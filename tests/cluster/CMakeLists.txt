@@ -68,3 +68,5 @@ set_target_properties(slow-result-sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PRO
 add_library(slow-resolver MODULE slow_resolver.cpp)
 target_link_libraries(slow-resolver PRIVATE lifeline_headers ${CMAKE_DL_LIBS})
 set_target_properties(slow-resolver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+lifeline_add_program(scripted-search NO_INSTALL SOURCES scripted_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(typed-searches NO_INSTALL SOURCES typed_searches.cpp DEPENDS lifeline::lifeline)

@@ -35,6 +35,21 @@ def wait_until(
         time.sleep(POLL_INTERVAL_S)
 
 
+def poll_condition(condition: Callable[[], Value], timeout_s: float) -> Value:
+    """Return the first truthy value of `condition`, or its last value after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_S)
+    return value
+
+
+def get_single_cpu_prefix() -> list[str]:
+    """Return a command prefix that confines the load of a test to one CPU, which differs between workers."""
+    cpus = sorted(os.sched_getaffinity(0))
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return ["taskset", "--cpu-list", str(cpus[worker_index % len(cpus)])]
+
+
 def read_events(event_log_path: Path) -> list[Document]:
     """Return the complete lines of an event log, which may not exist yet."""
     if not event_log_path.exists():

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from processes import BIN_DIRECTORY
+from scripted_job import select_typed_search
 
 # The leaves sleep, so the search takes as long on any number of cores.
 SLOW_PROBLEM = [32_000, "--sleep-us", 6000, "--schedule-duration-ms", 400]
@@ -68,3 +69,11 @@ def test_short_search_is_inconclusive(cluster):
     assert "INCONCLUSIVE" in process.read_stdout()
     assert "too short" in process.read_stdout()
     assert process.read_stderr() == ""
+
+
+def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):
+    select_typed_search(cluster, "keyed_chain")
+    for seed in range(1, 9):
+        process = cluster.run_process(cluster.program, "sequential", "--roll-back", "task", 2, seed)
+        assert "a repeated task has called" not in process.read_stderr(), process.read_stderr()
+        process.assert_exit_code(0)

@@ -216,3 +216,12 @@ def test_bad_input_names_the_line(cluster, subcommand, program, text, message):
     process = cluster.run_process(program, subcommand, path)
     process.assert_exit_code(2)
     assert f"{path}: {message}" in process.read_stderr()
+
+
+def test_knapsack_packs_more_than_4194304_items(cluster):
+    item_count = 4_300_000
+    capacity = 4_200_000
+    (cluster.directory / "items").write_text(f"{item_count} {capacity}\n" + "2 1\n1 1\n" * (item_count // 2))
+    process = cluster.run_process("lifeline-knapsack", "sequential", "--json", "items", timeout_s=180)
+    assert "too_large" not in process.read_stderr(), process.read_stderr()
+    assert json.loads(process.read_stdout())["result"]["optimum"] == capacity + item_count // 2

@@ -1,4 +1,4 @@
-// The `value` of a Minimum, a Maximum or a record (journal/bug-braced-result-narrows.md).
+// The `value` of a Minimum, a Maximum or a record (journal/bugs/braced-result-narrows.md).
 #pragma once
 
 #include <compare>

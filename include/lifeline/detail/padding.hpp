@@ -1,4 +1,4 @@
-// Zeroes the padding of a class whose fields cannot be listed (journal/bug-class-padding-corruption.md).
+// Zeroes the padding of a class whose fields cannot be listed (journal/bugs/class-padding-corruption.md).
 #pragma once
 
 #include <array>

@@ -44,3 +44,10 @@ def create_gated_job(cluster):
     yield job
     if job.client:
         job.client.close()
+
+
+@pytest.fixture
+def kill_remaining_processes(cluster):
+    """For tests that end while their job runs."""
+    yield
+    cluster.kill_processes()

@@ -3,9 +3,9 @@
 import signal
 
 import pytest
-from known_issues.known_issue import poll_condition, wait_for_blocked_task
 
-from processes import BIN_DIRECTORY, wait_until
+from processes import BIN_DIRECTORY, poll_condition, wait_until
+from scripted_job import wait_for_blocked_task
 
 MAX_CRASH_COUNT = 3
 

@@ -2,7 +2,5 @@ import pytest
 
 
 @pytest.fixture(autouse=True)
-def kill_remaining_processes(cluster):
+def stop_unfinished_job(kill_remaining_processes):
     """An expected failure ends its test while the job runs."""
-    yield
-    cluster.kill_processes()

@@ -3,9 +3,9 @@
 import signal
 
 import pytest
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
-from processes import wait_until
+from processes import poll_condition, wait_until
 
 
 @pytest.fixture(autouse=True)

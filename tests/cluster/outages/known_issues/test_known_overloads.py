@@ -3,9 +3,10 @@
 import signal
 import sys
 
-from known_issue import HAS_TRIGGER, assert_promise, get_single_cpu_prefix, mark_known_issue, poll_condition
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from cluster import DONE_LATENCY_LIMIT_S, NOTICE_S
+from processes import get_single_cpu_prefix, poll_condition
 
 
 @mark_known_issue("the time to merge and rebuild a result grows with its size", False)

@@ -1,8 +1,9 @@
 """Nodes that lose their quorum: the survivors of a crash of most voters, and a node that is cut off."""
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from cluster import list_member_pids
+from processes import poll_condition
 
 
 def assert_survivors_have_run(cluster, survivors):
