@@ -153,14 +153,14 @@ struct CrashReport {
   std::string description;                   ///< Where and how the sender crashed.
 };
 
-struct ResultReply {
+struct LauncherResultReply {
   std::string document;  ///< Empty if the requester has it.
 };
 
 /// From a launcher to its parent; see ResultRelay. A node's reply is empty.
-struct ResultRequest {
+struct LauncherResultRequest {
   static constexpr ToolMessageType type = ToolMessageType::result_request;
-  using Reply = ResultReply;
+  using Reply = LauncherResultReply;
 
   std::uint32_t machine_index = 0;
   bool has_result = false;

@@ -66,17 +66,17 @@ class ResultServer {
     try {
       Decoder decoder(message);
       const auto header = decoder.read<ToolHeader>();
-      if (header.type != ResultRequest::type) {
+      if (header.type != LauncherResultRequest::type) {
         return;
       }
-      const auto request = decode<ResultRequest>(decoder.get_remainder());
+      const auto request = decode<LauncherResultRequest>(decoder.get_remainder());
       // A child that has confirmed the result asks again only for its next job.
-      std::optional<ResultReply> reply;
+      std::optional<LauncherResultReply> reply;
       if (request.has_result) {
         awaited_children_.erase(request.machine_index);
         reply.emplace();
       } else if (awaited_children_.contains(request.machine_index)) {
-        reply = ResultReply{.document = result_.text};
+        reply = LauncherResultReply{.document = result_.text};
       }
       transport_.send(
           source, encode(ToolHeader{.type = ToolMessageType::reply, .request_id = header.request_id}, reply),
@@ -117,7 +117,7 @@ void ResultRelay::poll_parent(const std::stop_token& stop_token) {
        delay = has_result_ ? confirmation_interval : poll_interval) {
     result_signal_.wait_for(lock, stop_token, delay,
                             [this, had_result = has_result_] { return has_result_ != had_result; });
-    const ResultRequest request{.machine_index = machine_.machine_index, .has_result = has_result_};
+    const LauncherResultRequest request{.machine_index = machine_.machine_index, .has_result = has_result_};
     lock.unlock();
     if (stop_token.stop_requested()) {
       return;

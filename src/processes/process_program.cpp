@@ -15,7 +15,7 @@ namespace {
 /// Returns the result of `function`, which it calls again after the loss of a process, up to the limit.
 template <typename Function>
 auto retry_after_crashes(std::string_view subject, const Function& function) {
-  for (CrashCounter counter;;) {
+  for (ProcessCrashCount counter;;) {
     try {
       return function();
     } catch (const ProcessLost& lost) {

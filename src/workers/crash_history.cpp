@@ -19,20 +19,20 @@ constexpr std::size_t max_entry_count = 4096;
 
 }  // namespace
 
-void CrashCounter::add_crash(const ProcessEnd& end) {
+void ProcessCrashCount::add_crash(const ProcessEnd& end) {
   ++(end.is_external ? external_count_ : crash_count_);
 }
 
-bool CrashCounter::has_reached_limit() const {
+bool ProcessCrashCount::has_reached_limit() const {
   return crash_count_ >= max_crash_count || external_count_ >= max_external_count;
 }
 
-std::string CrashCounter::format_error(std::string_view subject, const ProcessEnd& last_end) const {
+std::string ProcessCrashCount::format_error(std::string_view subject, const ProcessEnd& last_end) const {
   return fmt::format("{}{} has crashed {} worker processes, the last one with {}", task_crashed_prefix,
                      subject, crash_count_ + external_count_, last_end.cause);
 }
 
-CrashCounter CrashHistory::add_crash(const TaskOrigin& origin, const ProcessEnd& end) {
+ProcessCrashCount CrashHistory::add_crash(const TaskOrigin& origin, const ProcessEnd& end) {
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= max_entry_count) {
     entries_.clear();

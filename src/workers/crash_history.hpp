@@ -39,7 +39,7 @@ class ProcessLost : public std::runtime_error {
 };
 
 /// Counts the processes that have ended in one piece of user code.
-class CrashCounter {
+class ProcessCrashCount {
  public:
   void add_crash(const ProcessEnd& end);
   [[nodiscard]] bool has_reached_limit() const;
@@ -65,7 +65,7 @@ struct RetryPlan {
 class CrashHistory {
  public:
   /// Returns the count of the chunk's first task.
-  CrashCounter add_crash(const TaskOrigin& origin, const ProcessEnd& end);
+  ProcessCrashCount add_crash(const TaskOrigin& origin, const ProcessEnd& end);
 
   /// Returns a plan without tasks for a chunk that has had no crash.
   [[nodiscard]] RetryPlan find_retry_plan(const TaskOrigin& origin) const;
@@ -78,7 +78,7 @@ class CrashHistory {
 
   struct Entry {
     std::uint64_t task_count = 0;
-    CrashCounter counter;
+    ProcessCrashCount counter;
   };
 
   static ChunkKey make_key(const TaskOrigin& origin);

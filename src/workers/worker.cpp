@@ -283,7 +283,7 @@ bool Worker::recover_from_loss(const ProcessLost& lost) {
   discard_bag();
   if (!requests_->is_stale(index_) && !requests_->is_halted()) {
     scheduler_->report_lost_process(lost);
-    const CrashCounter counter = scheduler_->get_crash_history().add_crash(origin_, lost.get_end());
+    const ProcessCrashCount counter = scheduler_->get_crash_history().add_crash(origin_, lost.get_end());
     if (counter.has_reached_limit()) {
       scheduler_->report_exception(index_, describe_crashing_task(lost.get_end(), counter));
       return false;
@@ -296,7 +296,7 @@ bool Worker::recover_from_loss(const ProcessLost& lost) {
   return false;
 }
 
-TaskFailure Worker::describe_crashing_task(const ProcessEnd& end, const CrashCounter& counter) {
+TaskFailure Worker::describe_crashing_task(const ProcessEnd& end, const ProcessCrashCount& counter) {
   TaskFailure failure = make_task_failure(counter.format_error("a task", end), &origin_);
   failure.bag.value().max_task_count = 1;
   failure.backtrace = end.backtrace;

@@ -44,7 +44,7 @@ class Worker final : private WaitListener {
 
   /// Returns true if the held chunk is to run again in a new process. Otherwise the worker is idle.
   bool recover_from_loss(const ProcessLost& lost);
-  [[nodiscard]] TaskFailure describe_crashing_task(const ProcessEnd& end, const CrashCounter& counter);
+  [[nodiscard]] TaskFailure describe_crashing_task(const ProcessEnd& end, const ProcessCrashCount& counter);
   void discard_bag();
   void merge_available_chunks();
   void load_earlier_chunk();
