@@ -7,7 +7,7 @@ import re
 PROJECT_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 # clang-format indents no namespace, so a definition in the first column is a member of one.
 DEFINITION = re.compile(r"(?:struct|class|enum class) (\w+)(?: final)?(?: : [^;]*)? \{")
-NAMESPACE_START = re.compile(r"namespace ?([\w:]*) \{$")
+NAMESPACE_START = re.compile(r"namespace ?([\w:]*) \{(?:  //.*)?$")
 
 
 def list_type_names(path):
