@@ -5,9 +5,7 @@ lifeline_add_layer(object_access
     constant_collector.cpp
     deferred_updates.cpp
     object_access.cpp
-    object_call.cpp
     rollback_access.cpp
     sequential_access.cpp
-    word_store.cpp
     worker_access.cpp
   DEPENDS lifeline_objects)

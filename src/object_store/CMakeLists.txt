@@ -3,6 +3,7 @@ lifeline_add_layer(object_store
     constant_references.cpp
     decoded_state.cpp
     journal_replay.cpp
+    object_call.cpp
     object_machine.cpp
     object_names.cpp
     object_page.cpp

@@ -21,4 +21,5 @@ lifeline_add_layer(objects
     update_combiner.cpp
     update_forwarder.cpp
     update_retrier.cpp
+    word_store.cpp
   DEPENDS lifeline_object_store)
