@@ -45,6 +45,19 @@ variable that only the template's `make_search` had set. The node now runs `make
 A node delays its output by 1 s while it has children ([child-processes.md](child-processes.md)). Each worker now applies that test to itself, and sends the time with every message. At first the workers inherited the
 template's time, which always has children, and every job took a second longer. An existing test of inherited children found that, when run with `LIFELINE_WORKER_PROCESSES=1`.
 
+## User code in the node
+
+Replicas need `combine`, serializers and operations, and the node ran them on its pool and worker threads. A `combine` with static scratch memory then miscounted.
+
+| Option | Outcome |
+|---|---|
+| Run them in a worker process too | Not built. Each operation would cost a round trip, and a lost process would lose the state of a replica. |
+| A lock in `UserCodeScope` | It would deadlock. A worker thread is in such a scope for its whole life, and `encode_result` waits in one for a strand that needs another. |
+| One thread for all strands | Workers merge their own deltas inline, and snapshots would wait behind a slow `combine`. |
+| **A lock at the three type-erased entries** | Chosen. No caller can reach the raw function, and the lock encloses only user code. Its price is that large maps are merged on one thread. |
+
+The reducers of Python searches are the library's, so those nodes take no lock.
+
 ## Naming the task
 
 A task that keeps crashing must fail the job, while any number of kills must not. A handler can describe the running task, but none runs for SIGKILL, a bag has no such task, and the heap may be corrupt.

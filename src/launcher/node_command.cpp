@@ -17,6 +17,7 @@
 #include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/node_process.hpp"
+#include "wire/user_code_lock.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -77,6 +78,7 @@ void restore_process_state() {
   kill_current_descendants();
   stop_adopting_orphans();
   set_has_worker_processes(false);
+  set_user_code_serialized(false);
   node_context->get_failure_reporter().remove_crash_handler();
   unmark_network_thread();
   restore_signal_actions();
@@ -87,6 +89,7 @@ void restore_process_state() {
 ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
   adopt_orphans();
   set_has_worker_processes(needs_worker_processes(*program));
+  set_user_code_serialized(needs_worker_processes(*program) && runs_user_code_in_node(*program));
   forget_ended_children();
   node_context = new NodeContext(std::move(program), std::move(settings), start_time);
   mark_network_thread();

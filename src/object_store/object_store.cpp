@@ -8,7 +8,6 @@
 
 #include "membership/messenger.hpp"
 #include "wire/hash.hpp"
-#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -91,7 +90,8 @@ const ObjectAddress& get_display_address() {
 }
 
 bool are_states_equal(TypeId type, BytesView left, BytesView right) {
-  const OperationFunction encode_key = left == right ? nullptr : find_operation(type, Opcode::encode_key);
+  const RegisteredOperation* const encode_key =
+      left == right ? nullptr : find_operation(type, Opcode::encode_key);
   if (encode_key == nullptr) {
     return left == right;
   }
@@ -99,9 +99,8 @@ bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   Bytes left_key;
   Bytes right_key;
   try {
-    const UserCodeScope scope;
-    encode_key(&left, {}, unused_state, left_key);
-    encode_key(&right, {}, unused_state, right_key);
+    encode_key->run_function(&left, {}, unused_state, left_key);
+    encode_key->run_function(&right, {}, unused_state, right_key);
   } catch (const std::domain_error&) {
     return false;  // One state contains a NaN.
   }
@@ -428,8 +427,8 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   }
   const TypeId type =
       resolve_layout_id(object != nullptr && operation.type == 0 ? object->type : operation.type);
-  const OperationFunction function = find_operation(type, operation.opcode);
-  if (function == nullptr) {
+  const RegisteredOperation* const registered = find_operation(type, operation.opcode);
+  if (registered == nullptr) {
     return {CallStatus::unknown_operation};
   }
   const bool is_accumulation =
@@ -443,13 +442,8 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   new_state_.clear();
   result_.clear();
   const BytesView state = object != nullptr ? object->state : BytesView();
-  const bool is_update = [&] {
-    std::optional<UserCodeScope> scope;
-    if (operation.opcode >= Opcode::first_user_opcode || !is_number_type(type)) {
-      scope.emplace();
-    }
-    return function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_);
-  }();
+  const bool is_update =
+      registered->run_function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_);
   if (operation.opcode >= Opcode::first_user_opcode && result_.size() > max_result_size) {
     Bytes().swap(result_);
     return {CallStatus::too_large};

@@ -13,6 +13,8 @@
 
 #include "lifeline/objects/register.hpp"
 #include "wire/types.hpp"
+#include "wire/user_code.hpp"
+#include "wire/user_code_lock.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -58,11 +60,6 @@ bool is_same_cpp_type(const std::type_info& left, const std::type_info& right) {
   const std::string right_name = get_type_name(right);
   return left_name != right_name && unify_integer_names(left_name) == unify_integer_names(right_name);
 }
-
-struct RegisteredOperation {
-  const std::type_info* info;
-  OperationFunction function;
-};
 
 /// Changes only during static initialization.
 struct Registry {
@@ -119,10 +116,12 @@ bool register_operation(const ObjectType& type, Opcode opcode, const std::type_i
   register_type(type);
   Registry& registry = get_registry();
   const auto entry =
-      registry.operations.try_emplace(mix_hash(type.id, to_number(opcode)), &operation, function).first;
-  if (opcode >= Opcode::first_user_opcode && !is_same_cpp_type(*entry->second.info, operation)) {
+      registry.operations
+          .try_emplace(mix_hash(type.id, to_number(opcode)), type.id, opcode, operation, function)
+          .first;
+  if (opcode >= Opcode::first_user_opcode && !is_same_cpp_type(entry->second.get_type_info(), operation)) {
     registry.conflict = fmt::format("the operations {} have the same id; give them different members `name`",
-                                    format_names(*entry->second.info, operation));
+                                    format_names(entry->second.get_type_info(), operation));
   }
   // These operations took no part in the state of version 1.
   if (opcode != Opcode::describe && opcode != Opcode::encode_key) {
@@ -164,9 +163,19 @@ bool is_shared_layout(TypeId layout) {
   return get_registry().types_by_layout.count(layout) > 1;
 }
 
-OperationFunction find_operation(TypeId type, Opcode opcode) {
+bool RegisteredOperation::run_function(const BytesView* state, BytesView argument, Bytes& new_state,
+                                       Bytes& result) const {
+  if (opcode_ < Opcode::first_user_opcode && is_number_type(type_)) {
+    return function_(state, argument, new_state, result);
+  }
+  const UserCodeScope scope;
+  const UserCodeLock lock;
+  return function_(state, argument, new_state, result);
+}
+
+const RegisteredOperation* find_operation(TypeId type, Opcode opcode) {
   const auto entry = get_registry().operations.find(mix_hash(resolve_layout_id(type), to_number(opcode)));
-  return entry == get_registry().operations.end() ? nullptr : entry->second.function;
+  return entry == get_registry().operations.end() ? nullptr : &entry->second;
 }
 
 void check_registered_types() {

@@ -16,8 +16,26 @@ TypeId resolve_layout_id(TypeId type);
 /// Whether several registered types have the layout id `layout`.
 bool is_shared_layout(TypeId layout);
 
+/// The only access to an OperationFunction.
+class RegisteredOperation {
+ public:
+  RegisteredOperation(TypeId type, Opcode opcode, const std::type_info& info, OperationFunction function)
+      : type_(type), opcode_(opcode), info_(&info), function_(function) {}
+
+  /// Calls the function, as user code unless it is a built-in operation on a number.
+  bool run_function(const BytesView* state, BytesView argument, Bytes& new_state, Bytes& result) const;
+
+  [[nodiscard]] const std::type_info& get_type_info() const { return *info_; }
+
+ private:
+  TypeId type_;
+  Opcode opcode_;
+  const std::type_info* info_;
+  OperationFunction function_;
+};
+
 /// Returns null if the program has not registered the operation.
-OperationFunction find_operation(TypeId type, Opcode opcode);
+const RegisteredOperation* find_operation(TypeId type, Opcode opcode);
 
 /// Throws std::runtime_error if two different types or operations of the program have the same id.
 void check_registered_types();

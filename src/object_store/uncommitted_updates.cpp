@@ -4,7 +4,6 @@
 #include <new>
 
 #include "wire/hash.hpp"
-#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -31,15 +30,12 @@ bool is_same_operation(Opcode task_opcode, Opcode client_opcode) {
 
 /// Returns the state after `update`, or nothing if the user's code throws.
 std::optional<Bytes> apply_update(TypeId type, const TaskUpdate& update, BytesView state) {
-  const OperationFunction function = find_operation(resolve_layout_id(type), update.opcode);
+  const RegisteredOperation* const operation = find_operation(type, update.opcode);
   Bytes new_state;
   Bytes unused_result;
-  std::optional<UserCodeScope> scope;
-  if (is_user_opcode(update.opcode) || !is_number_type(resolve_layout_id(type))) {
-    scope.emplace();
-  }
   try {
-    const bool is_update = function != nullptr && function(&state, update.operand, new_state, unused_result);
+    const bool is_update =
+        operation != nullptr && operation->run_function(&state, update.operand, new_state, unused_result);
     return is_update ? std::move(new_state) : Bytes(state);
   } catch (const std::bad_alloc&) {
     throw;

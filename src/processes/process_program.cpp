@@ -7,6 +7,7 @@
 #include "lifeline/detail/search_program.hpp"
 #include "os/system.hpp"
 #include "processes/proxy_bag.hpp"
+#include "wire/user_code_lock.hpp"
 #include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
@@ -142,12 +143,12 @@ class ProxyProgram final : public ProcessProgram,
   }
 
  private:
-  /// Reducers and the operations of objects run in the node, and may read what `make_search` has set. Those
-  /// of a program with a template of its own are the library's.
+  /// Reducers and the operations of objects run in the node, and may read what `make_search` has set.
   void set_static_variables() const {
-    if (!summary_.may_have_set_static_variables || !program_->get_template_command().empty()) {
+    if (!summary_.may_have_set_static_variables || !runs_user_code_in_node(*program_)) {
       return;
     }
+    const UserCodeLock lock;
     program_->construct_search();
     if (program_->get_search_fingerprint() != summary_.fingerprint) {
       throw InputError("`make_search` has derived different data in two processes of this node");
@@ -187,6 +188,10 @@ class ProxyProgram final : public ProcessProgram,
 bool needs_worker_processes(const Program& program) {
   const char* const setting = std::getenv("LIFELINE_WORKER_PROCESSES");  // NOLINT(concurrency-mt-unsafe)
   return !program.is_thread_safe() || (setting != nullptr && std::string_view(setting) == "1");
+}
+
+bool runs_user_code_in_node(const Program& program) {
+  return program.get_template_command().empty();
 }
 
 std::shared_ptr<ProcessProgram> make_process_program(std::shared_ptr<Program> program,

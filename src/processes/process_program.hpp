@@ -31,6 +31,9 @@ void count_main_call();
 /// any.
 bool needs_worker_processes(const Program& program);
 
+/// False for a program with a template of its own, whose reducers and operations are the library's.
+bool runs_user_code_in_node(const Program& program);
+
 /// It constructs the search of `program` only if reducers may need the static variables that this sets.
 std::shared_ptr<ProcessProgram> make_process_program(std::shared_ptr<Program> program,
                                                      std::uint32_t worker_count);

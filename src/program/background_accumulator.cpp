@@ -12,6 +12,7 @@
 #include "program/pending_future.hpp"
 #include "program/single_thread.hpp"
 #include "wire/user_code.hpp"
+#include "wire/user_code_lock.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -67,6 +68,49 @@ void merge_with_samples(ResultAccumulator& accumulator, std::vector<std::vector<
   }
   accumulator.merge_batch(std::move(merges));
 }
+
+/// The only access to the accumulator of the user's result type.
+class LockingAccumulator final : public ResultAccumulator {
+ public:
+  explicit LockingAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
+      : accumulator_(std::move(accumulator)) {}
+
+  ~LockingAccumulator() override {
+    const UserCodeLock lock;
+    accumulator_.reset();
+  }
+
+  LockingAccumulator(const LockingAccumulator&) = delete;
+  LockingAccumulator& operator=(const LockingAccumulator&) = delete;
+
+  void merge(BytesView partial_result) override {
+    const UserCodeLock lock;
+    accumulator_->merge(partial_result);
+  }
+
+  void merge_fragments(std::vector<SharedBytes> fragments) override {
+    const UserCodeLock lock;
+    accumulator_->merge_fragments(std::move(fragments));
+  }
+
+  void merge_batch(std::vector<std::vector<SharedBytes>> batch) override {
+    const UserCodeLock lock;
+    accumulator_->merge_batch(std::move(batch));
+  }
+
+  [[nodiscard]] Bytes encode_result() const override {
+    const UserCodeLock lock;
+    return accumulator_->encode_result();
+  }
+
+  [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
+    const UserCodeLock lock;
+    return accumulator_->start_encoding();
+  }
+
+ private:
+  std::unique_ptr<ResultAccumulator> accumulator_;
+};
 
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
@@ -217,7 +261,8 @@ OutcomeAttempt start_attempt(std::shared_ptr<const std::function<PhaseOutcome()>
 
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
     std::unique_ptr<ResultAccumulator> accumulator) {
-  return std::make_unique<BackgroundAccumulator>(std::move(accumulator));
+  return std::make_unique<BackgroundAccumulator>(
+      std::make_unique<LockingAccumulator>(std::move(accumulator)));
 }
 
 void run_in_background(std::function<void()> job) {

@@ -14,6 +14,7 @@
 #include "os/thread_pool.hpp"
 #include "program/single_thread.hpp"
 #include "wire/user_code.hpp"
+#include "wire/user_code_lock.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -112,9 +113,10 @@ bool is_single_threaded() {
 }
 
 void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit) {
-  const std::size_t thread_count = is_in_parallel_loop || is_single_threaded() || count <= 1
-                                       ? 1
-                                       : std::min({count, get_allowed_cpus().size(), max_thread_count});
+  const std::size_t thread_count =
+      is_in_parallel_loop || is_single_threaded() || holds_user_code_lock() || count <= 1
+          ? 1
+          : std::min({count, get_allowed_cpus().size(), max_thread_count});
   const auto loop = std::make_shared<ParallelLoop>(count, body, commit);
   for (std::size_t index = 1; index < thread_count; ++index) {
     get_thread_pool().post_job([loop, origin = get_thread_role().origin] {

@@ -59,6 +59,7 @@ lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_sear
                      DEPENDS lifeline::lifeline $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)
 lifeline_add_program(process-search NO_INSTALL SOURCES process_search.cpp process_search_kills.cpp
                      DEPENDS lifeline::lifeline lifeline_processes)
+lifeline_add_program(scratch-memory-search NO_INSTALL SOURCES scratch_memory_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(thread-probe-search NO_INSTALL SOURCES thread_probe_search.cpp DEPENDS lifeline::lifeline)
 
 lifeline_add_program(shared-state-search NO_INSTALL SOURCES shared_state_search.cpp DEPENDS lifeline::lifeline)

@@ -46,12 +46,3 @@ def test_node_with_another_unused_array_element_is_admitted(cluster):
         (cluster.directory / "indeterminate").touch()
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     assert_joiner_is_admitted(cluster)
-
-
-@mark_known_issue("the node of worker processes runs combine on several threads", False)
-def test_combine_with_static_scratch_memory_is_exact_with_worker_processes(cluster):
-    cluster.program = "process-search"
-    cluster.command_prefix = ["env", "COMBINE_SCRATCH=1"] if HAS_TRIGGER else []
-    cluster.start_nodes(3, 14, "--leaf-us", 500, worker_count=2)
-    leaf_count = cluster.wait_for_result()["result"]["sums"]["leaf_count"]
-    assert_promise(leaf_count == 2**14, leaf_count)
