@@ -44,9 +44,7 @@ dataclass loses its `fields()`. The last would have made all its instances one k
 
 Two pickles of a script differ, by random class ids and the order of sets. So a job keeps its first, and a later call is compared with it by a digest without those and without line numbers. Imported
 modules are compared by the hash of their file, when a node imports them. Versions would miss an edited package, and a list of files would refuse nodes for modules that they never use.
-The first version imported modules afresh, and so ignored `parameters.SCALE = 7` in the script without an error. Refusing any difference would also refuse a filled memo, and sending
-every variable would send flags such as `_is_initialized`. So the public plain data of modules that are not installed is sent.
-Assigning it left the old dict in a default argument, so containers are updated in place, unless an unchanged variable shares them.
+[module-state.md](module-state.md) covers changes that the caller makes after an import.
 The price of the hashes is that a job cannot be resumed after a fix, as `restart --accept-build` allows in C++.
 
 ## The caller

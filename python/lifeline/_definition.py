@@ -10,8 +10,9 @@ import sys
 import types
 from typing import Any, TypedDict
 
+from ._libraries import capture_library_state
 from ._pickling import compute_digest, dump_search
-from ._variables import collect_local_variables
+from ._variables import capture_module_state, is_own_module
 
 
 class Header(TypedDict):
@@ -19,7 +20,7 @@ class Header(TypedDict):
     digest: str  # Of the search, with the code that is pickled by value.
     path: list[str]  # The caller's `sys.path`.
     modules: dict[str, tuple[str, str]]  # The file and its hash, by the name of the module.
-    variables: dict[str, str]  # The digest of each variable of a module, by its full name.
+    variables: dict[str, dict[str, str]]  # The digests, by the name of the module and by the full name.
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
 
 
@@ -57,7 +58,7 @@ def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:
     return {name: linecache.getlines(name) for name in file_names if not os.path.isfile(name)}
 
 
-def make_definition(search: object, kind: str) -> tuple[Header, bytes]:
+def make_definition(search: object, kind: str, process_state: list[str]) -> tuple[Header, bytes]:
     """Return the header and all of the definition."""
     try:
         pickled_search, definitions = dump_search(search)
@@ -68,21 +69,25 @@ def make_definition(search: object, kind: str) -> tuple[Header, bytes]:
         )
         raise
     modules = describe_modules()
-    variables = collect_local_variables((name, path) for name, (path, _) in modules.items())
+    own_paths = {name: path for name, (path, _) in modules.items() if is_own_module(path)}
+    module_state = capture_module_state(own_paths.keys(), process_state)
+    library_state = capture_library_state(own_paths, process_state)
     header = Header(
         kind=kind,
         digest=compute_digest(search),
         path=[os.path.abspath(entry) for entry in sys.path],
         modules=modules,
         variables={
-            ".".join(filter(None, (module_name, *key))): compute_digest(value)
-            for module_name, values in variables.items()
-            for key, value in values.items()
+            module_name: {
+                ".".join(path): "" if variable.is_instrumented else variable.digest
+                for path, variable in variables.items()
+            }
+            for module_name, variables in module_state.variables.items()
         },
         cells=collect_cells(definitions),
     )
-    pickled_variables = {name: pickle.dumps(values) for name, values in variables.items()}
-    return header, json.dumps(header).encode() + b"\n" + pickle.dumps((pickled_variables, pickled_search))
+    pickles = pickle.dumps((module_state, library_state, pickled_search))
+    return header, json.dumps(header).encode() + b"\n" + pickles
 
 
 def split_definition(definition: bytes) -> tuple[Header, bytes]:
@@ -91,10 +96,14 @@ def split_definition(definition: bytes) -> tuple[Header, bytes]:
 
 
 def list_changed_variables(header: Header, stored_header: Header) -> list[str]:
+    """Omit the modules whose files have changed, which are refused where they matter."""
     return [
         name
-        for name, digest in header["variables"].items()
-        if stored_header["variables"].get(name, digest) != digest
+        for module_name, digests in header["variables"].items()
+        if stored_header["modules"].get(module_name, [""])[-1] == header["modules"][module_name][-1]
+        for name, digest in digests.items()
+        if (stored_digest := stored_header["variables"].get(module_name, {}).get(name)) != digest
+        if "" not in (stored_digest, digest)
     ]
 
 

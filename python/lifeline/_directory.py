@@ -4,6 +4,7 @@ import os
 import shlex
 import sys
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -52,13 +53,15 @@ class JobDirectory:
     def has_float_objective(self) -> bool:
         return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
 
-    def store_search(self, search: PythonSearch | Solver) -> None:
+    def store_search(self, search: PythonSearch | Solver, process_state: Iterable[str]) -> None:
         """Write the program and the definition. Raise InputError if the directory holds another search."""
         if not isinstance(search, (PythonSearch, Solver)):
             raise TypeError(
                 "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
                 f"Clique, Knapsack or Ising, got {search!r}"
             )
+        if isinstance(process_state, str):
+            raise TypeError(f"process_state must be a list of names, got the string {process_state!r}")
         self.path.mkdir(0o700, parents=True, exist_ok=True)
         if os.geteuid() not in (0, self.path.stat().st_uid):
             raise InputError(f"job_dir: {self.path} belongs to another user")
@@ -70,7 +73,7 @@ class JobDirectory:
             command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / search.program_name))
         else:
             kind = search._get_kind()
-            self.store_definition(search, kind)
+            self.store_definition(search, kind, list(process_state))
             interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
             command = f'{interpreter} "${{0%/*}}"'
         script = f'#!/bin/sh\nexport {ENVIRONMENT}\nexec {command} "$@"\n'
@@ -82,9 +85,9 @@ class JobDirectory:
         elif self.definition_path.read_bytes() != text.encode():
             raise self.make_mismatch_error("a job with other input")
 
-    def store_definition(self, search: PythonSearch, kind: str) -> None:
+    def store_definition(self, search: PythonSearch, kind: str, process_state: list[str]) -> None:
         """Two pickles of one search differ, so a job keeps its first."""
-        header, definition = make_definition(search, kind)
+        header, definition = make_definition(search, kind, process_state)
         if not self.has_job():
             write_file(self.definition_path, definition)
             return
@@ -97,8 +100,8 @@ class JobDirectory:
             raise self.make_mismatch_error("a search with other data or source code")
         if names := list_changed_variables(header, stored_header):
             raise self.make_mismatch_error(
-                f"a search with another value of {', '.join(names[:5])}. A variable that is no input of the "
-                "search, such as a start time, needs a name that begins with an underscore"
+                f"a search with another value of {', '.join(names[:5])}. List a variable that is no input of "
+                "the search, such as a start time, in `process_state`"
             )
         # In an unfinished job, the nodes compare the modules that they need.
         if self.result_path.exists() and (changed_files := list_changed_files(stored_header)):

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+from collections.abc import Iterable
 from typing import Any
 
 from ._directory import TOOL_PATH, JobDirectory
@@ -39,17 +40,19 @@ def run(
     *,
     job_dir: str | os.PathLike[str] | None = None,
     progress: bool | None = None,
+    process_state: Iterable[str] = (),
     **options: Any,
 ) -> Document:
     """Run `search` on this machine, and return the result document. `options` are those of `APP run`.
 
     After `time_limit_s`, it returns the status document, whose `result` is None. With the same `job_dir`,
     a later call resumes the job. Ctrl-C suspends it and raises Interrupted. A task's exception is raised.
+    `process_state` names the modules and variables whose values in this process the nodes do not need.
     """
     files = make_temporary_directory() if job_dir is None else JobDirectory(job_dir)
     is_disposable = job_dir is None
     try:
-        files.store_search(search)
+        files.store_search(search, process_state)
         document = Job(files.path)._run_launcher(
             [*files.format_options(options), str(files.definition_path)], progress
         )
@@ -65,14 +68,20 @@ def run(
             shutil.rmtree(files.path, ignore_errors=True)
 
 
-def submit(search: PythonSearch | Solver, *, job_dir: str | os.PathLike[str], **options: Any) -> Job:
+def submit(
+    search: PythonSearch | Solver,
+    *,
+    job_dir: str | os.PathLike[str],
+    process_state: Iterable[str] = (),
+    **options: Any,
+) -> Job:
     """Start or resume a job that outlives this process.
 
     With `max_nodes`, it runs on Slurm, and `options` are those of `lifeline submit` and `APP node`.
     Otherwise it runs on this machine, and they are those of `APP run`.
     """
     files = JobDirectory(job_dir)
-    files.store_search(search)
+    files.store_search(search, process_state)
     job = Job(files.path)
     uses_slurm = "max_nodes" in options
     slurm_options = {name: options.pop(name) for name in SLURM_OPTION_NAMES if uses_slurm and name in options}
@@ -112,14 +121,14 @@ def is_running(job: Job) -> bool:
         return False
 
 
-def check(search: PythonSearch | Solver, **options: Any) -> None:
+def check(search: PythonSearch | Solver, *, process_state: Iterable[str] = (), **options: Any) -> None:
     """Compare the sequential result with those of runs under crashes, as `APP check` does.
 
     Raise JobError if they differ, and InputError if the search is too short for a crash.
     """
     files = make_temporary_directory()
     try:
-        files.store_search(search)
+        files.store_search(search, process_state)
         command = ForegroundCommand(
             files.make_command("check", *files.format_options(options), files.definition_path), None
         )

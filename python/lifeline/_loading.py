@@ -1,5 +1,6 @@
 """Loads the search in the template process of a node."""
 
+import contextlib
 import functools
 import gc
 import importlib.abc
@@ -8,14 +9,15 @@ import inspect
 import linecache
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from . import _errors, _pickling
 from ._definition import hash_file, split_definition
+from ._libraries import LibraryState, verify_libraries
 from ._searches import count_parameters
-from ._variables import assign_variables
+from ._variables import ModuleState, ModuleSynchronizer
 
 METHOD_NAMES = (
     "make_root",
@@ -43,47 +45,73 @@ class SourceMismatchError(Exception):
     """Not an ImportError, which the importer of an optional dependency would ignore."""
 
 
-class AssigningLoader:
-    def __init__(self, loader: Any, pickled_variables: bytes) -> None:
+class SynchronizingLoader:
+    def __init__(self, loader: Any, finder: "SynchronizingFinder") -> None:
         self.loader = loader
-        self.pickled_variables = pickled_variables
+        self.finder = finder
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.loader, name)
 
     def exec_module(self, module: Any) -> None:
-        self.loader.exec_module(module)
-        assign_variables(module, self.pickled_variables)
+        name = module.__spec__.name
+        module.__loader__ = module.__spec__.loader = self.loader
+        with self.finder.synchronize_import(name):
+            self.loader.exec_module(module)
 
 
-class SourceVerifier(importlib.abc.MetaPathFinder):
-    """Refuses a module whose file differs from the one that the job's caller had imported.
+class SynchronizingFinder(importlib.abc.MetaPathFinder):
+    """Makes each imported module equal to the caller's, or refuses it."""
 
-    It gives any other the caller's values of its variables.
-    """
-
-    def __init__(self, modules: dict[str, tuple[str, str]], pickled_variables: dict[str, bytes]) -> None:
+    def __init__(
+        self, modules: dict[str, tuple[str, str]], module_state: ModuleState, library_state: LibraryState
+    ) -> None:
         self.modules = modules
-        self.pickled_variables = pickled_variables
+        self.synchronizer = ModuleSynchronizer(module_state)
+        self.library_state = library_state
+        self.is_importing_own_module = False
+        self.is_verification_deferred = False
+
+    @contextlib.contextmanager
+    def defer_verification(self) -> Iterator[None]:
+        """Verify the libraries at the end of the outermost block, since its modules may configure them."""
+        was_deferred, self.is_verification_deferred = self.is_verification_deferred, True
+        try:
+            yield
+        finally:
+            self.is_verification_deferred = was_deferred
+        if not was_deferred:
+            verify_libraries(self.library_state)
+
+    @contextlib.contextmanager
+    def synchronize_import(self, name: str) -> Iterator[None]:
+        """Values can refer to any module of an import cycle, so only the outermost import assigns them."""
+        is_own = name in self.synchronizer.state.variables
+        with self.defer_verification(), contextlib.ExitStack() as stack:
+            if is_own and not self.is_importing_own_module:
+                self.is_importing_own_module = True
+                stack.callback(setattr, self, "is_importing_own_module", False)
+                stack.enter_context(self.synchronizer.synchronize_imports())
+            yield
+            if is_own:
+                self.synchronizer.add_module(name)
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> importlib.machinery.ModuleSpec | None:
-        if name not in self.modules:
+        if name not in self.modules and name not in self.library_state.settings:
             return None
         specs = (finder.find_spec(name, path, target) for finder in sys.meta_path if finder is not self)
         spec = next((spec for spec in specs if spec is not None), None)
-        expected_path, expected_digest = self.modules[name]
-        if (
-            spec is not None
-            and spec.has_location
-            and spec.origin
-            and hash_file(spec.origin) != expected_digest
-        ):
-            raise SourceMismatchError(
-                f"the source code of the module {name} in {spec.origin} differs from that "
-                f"of {expected_path} when the job began"
-            )
-        if spec is not None and spec.loader is not None and name in self.pickled_variables:
-            spec.loader = AssigningLoader(spec.loader, self.pickled_variables[name])  # type: ignore
+        if spec is None or spec.loader is None:
+            return spec
+        if name in self.modules and spec.has_location and spec.origin:
+            expected_path, expected_digest = self.modules[name]
+            if hash_file(spec.origin) != expected_digest:
+                raise SourceMismatchError(
+                    f"the source code of the module {name} in {spec.origin} differs from that "
+                    f"of {expected_path} when the job began"
+                )
+        if name in self.synchronizer.state.variables or name in self.library_state.settings:
+            spec.loader = SynchronizingLoader(spec.loader, self)  # type: ignore[assignment]
         return spec
 
 
@@ -105,13 +133,15 @@ def complete_round_methods(methods: dict[str, Any]) -> None:
 def load_search(definition: bytes) -> dict[str, Any]:
     """Return the fields of `Methods` in native/user_code.hpp."""
     header, pickles = split_definition(definition)
-    pickled_variables, pickled_search = pickle.loads(pickles)
+    module_state, library_state, pickled_search = pickle.loads(pickles)
     sys.path[:1] = header["path"]  # `_main.py` has added the first entry.
     _errors.exception_directory = Path(sys.argv[2]).absolute()
     _pickling.get_pickler_class()  # Before the fork, and before an import can need it.
-    sys.meta_path.insert(0, SourceVerifier(header["modules"], pickled_variables))
+    finder = SynchronizingFinder(header["modules"], module_state, library_state)
+    sys.meta_path.insert(0, finder)
     linecache.cache.update({name: (0, None, lines, name) for name, lines in header["cells"].items()})
-    search = _pickling.load_search(pickled_search)
+    with finder.defer_verification():
+        search = _pickling.load_search(pickled_search)
     methods = {name: getattr(search, name) for name in METHOD_NAMES if hasattr(search, name)}
     if hasattr(search, "make_worker") and "execute" in methods:
         methods["execute"] = bind_worker(search.execute, search.make_worker)

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import enum
 import functools
 import hashlib
 import importlib
@@ -21,6 +22,15 @@ DATACLASS_SENTINEL_NAMES = {
     for name in ("MISSING", "_FIELD", "_FIELD_CLASSVAR", "_FIELD_INITVAR")
 }
 SKELETON_MAKERS = {"_make_skeleton_class": 4, "_make_skeleton_enum": 5}  # The index of a random id.
+HASHED_CODE_FIELDS = (
+    "co_code",
+    "co_consts",
+    "co_names",
+    "co_varnames",
+    "co_argcount",
+    "co_flags",
+    "co_exceptiontable",
+)
 
 
 def get_definition_name(definition: Any) -> tuple[str, str]:
@@ -55,6 +65,8 @@ def get_pickler_class() -> Any:
                 return make_cached_function, (value.__wrapped__, value.cache_parameters())  # type: ignore
             if isinstance(value, functools.cached_property):  # Before Python 3.12, it holds a lock.
                 return functools.cached_property, (value.func,), {"attrname": value.attrname}
+            if issubclass(type(value), types.ModuleType):  # cloudpickle refuses a subclass.
+                return self.dispatch_table[types.ModuleType](value)
             if id(value) in DATACLASS_SENTINEL_NAMES:
                 return find_definition, ("dataclasses", DATACLASS_SENTINEL_NAMES[id(value)])
             if not isinstance(value, (type, types.FunctionType)):
@@ -103,44 +115,46 @@ def format_set_element(value: Any) -> str:
         return f"{type(value).__name__}({','.join(sorted(map(format_set_element, value)))})"
     if type(value) is tuple:
         return f"({','.join(map(format_set_element, value))})"
+    if isinstance(value, enum.Enum):
+        return f"{type(value).__qualname__}.{value.name}"
     if type(value) not in (str, bytes, int, float, bool, type(None)):
         raise TypeError(type(value))
     return repr(value)
 
 
-def compute_digest(search: object) -> str:
-    """Hash `search` with its code, equally in each process that defines it in the same way."""
-    digest = hashlib.sha256()
+class DigestMixin:
+    """Makes the output of a pickler equal in all processes that define its input in the same way."""
 
-    class DigestPickler(get_pickler_class()):  # type: ignore[misc]
-        def persistent_id(self, value: Any) -> Any:
-            if type(value) is str:  # Whether equal strings are one object differs between processes.
-                return value.encode(errors="surrogatepass") if value != script_path else b""
-            if type(value) in (set, frozenset):
-                with contextlib.suppress(TypeError):  # Its order can then only make equal searches differ.
-                    return [format_set_element(value).encode()]
+    def persistent_id(self: Any, value: Any) -> Any:
+        if type(value) is str:  # Whether equal strings are one object differs between processes.
+            is_script_path = value == getattr(sys.modules["__main__"], "__file__", None)
+            return b"" if is_script_path else value.encode(errors="surrogatepass")
+        if type(value) in (set, frozenset):
+            with contextlib.suppress(TypeError):  # Its order can then only make equal values differ.
+                return [format_set_element(value).encode()]
+        return super().persistent_id(value)  # type: ignore[misc]
+
+    def reducer_override(self: Any, value: Any) -> Any:
+        if isinstance(value, types.CodeType):  # Without its file and line numbers.
+            return tuple, ([getattr(value, name) for name in HASHED_CODE_FIELDS],)
+        reduction = super().reducer_override(value)  # type: ignore[misc]
+        if reduction is not NotImplemented and reduction[0].__name__ in SKELETON_MAKERS:
+            index = SKELETON_MAKERS[reduction[0].__name__]
+            reduction[2][0].pop("__firstlineno__", None)  # From a copy of the class's members.
+            return reduction[0], reduction[1][:index], *reduction[2:]
+        return reduction
+
+
+def compute_digest(search: object) -> str:
+    """Hash `search` with its code."""
+
+    class BasePickler(get_pickler_class()):  # type: ignore[misc]
+        def persistent_id(self, _value: Any) -> None:
             return None
 
-        def reducer_override(self, value: Any) -> Any:
-            if isinstance(value, types.CodeType):  # Without its file and line numbers.
-                return tuple, (
-                    [
-                        value.co_code,
-                        value.co_consts,
-                        value.co_names,
-                        value.co_varnames,
-                        value.co_argcount,
-                        value.co_flags,
-                        value.co_exceptiontable,
-                    ],
-                )
-            reduction = super().reducer_override(value)
-            if reduction is not NotImplemented and reduction[0].__name__ in SKELETON_MAKERS:
-                index = SKELETON_MAKERS[reduction[0].__name__]
-                reduction[2][0].pop("__firstlineno__", None)  # From a copy of the class's members.
-                return reduction[0], reduction[1][:index], *reduction[2:]
-            return reduction
+    class DigestPickler(DigestMixin, BasePickler):
+        pass
 
-    script_path = getattr(sys.modules["__main__"], "__file__", None)
+    digest = hashlib.sha256()
     DigestPickler(types.SimpleNamespace(write=digest.update), {}).dump(search)
     return digest.hexdigest()

@@ -1,91 +1,207 @@
-"""Gives nodes the caller's values of the variables in its own modules, as after `parameters.SCALE = 7`."""
+"""Gives a node's copies of the caller's own modules the caller's state, as after `parameters.SCALE = 7`.
 
-import pickle
+A variable is any member of such a module or of one of its classes, functions included. The node imports the
+module, and then replaces each variable whose digest differs from the caller's, or refuses the job.
+"""
+
+import contextlib
+import functools
+import importlib
 import sys
 import types
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Collection, Iterable, Iterator
+from typing import Any, NamedTuple
 
-from ._pickling import compute_digest
-from ._values import is_numpy_instance
+from ._errors import InputError
+from ._module_pickling import VariableCodec, get_namespace, load_value
 
 INSTALLATION_DIRECTORIES = {"site-packages", "dist-packages"}
-MAX_DEPTH = 16
-SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
+# The interpreter makes or caches these members of a class.
+IMPLICIT_MEMBERS = {"__module__", "__annotations__", "__slotnames__", "__abstractmethods__", "_abc_impl"}
+SLOT_TYPES = (types.MemberDescriptorType, types.GetSetDescriptorType)
 
-# The value by the name of its class, or "" for the module, and by its own name.
-Variables = dict[tuple[str, str], Any]
-
-# By id: the objects that have the caller's contents. Another variable that shares one must not change it.
-assigned_values: dict[int, Any] = {}
+# The name of the module, those of the enclosing classes, and that of the variable.
+Path = tuple[str, ...]
 
 
-def is_plain_data(value: Any, depth: int = 0) -> bool:
-    if type(value) in (tuple, list, set, frozenset, dict):
-        elements = value.items() if type(value) is dict else value
-        return depth < MAX_DEPTH and all(is_plain_data(element, depth + 1) for element in elements)
-    is_numpy = is_numpy_instance(value, "ndarray") or is_numpy_instance(value, "generic")
-    return type(value) in SCALAR_TYPES or (is_numpy and not value.dtype.hasobject)
+class Variable(NamedTuple):
+    digest: str  # Empty if the value cannot be compared.
+    group_index: int = 0
+    defect: str = ""  # Why a node cannot get the value.
+    is_instrumented: bool = False  # pytest has rewritten it, so it does not identify the search.
 
 
-def collect_variables(module: types.ModuleType) -> Variables:
-    """A private variable is taken for state of the process, such as a flag that a library is initialized."""
-    members = vars(module).copy()
-    namespaces = {"": members} | {
-        name: dict(vars(value))
-        for name, value in members.items()
-        if isinstance(value, type) and value.__module__ == module.__name__
-    }
-    return {
-        (class_name, name): value
-        for class_name, namespace in namespaces.items()
-        for name, value in namespace.items()
-        if not name.startswith("_") and is_plain_data(value)
-    }
+class ModuleState(NamedTuple):
+    variables: dict[str, dict[Path, Variable]]  # By the name of the module.
+    groups: list[bytes]  # Each is the pickled values of the variables that share objects, by path.
+    process_state: list[str]
 
 
-def collect_local_variables(module_paths: Iterable[tuple[str, str]]) -> dict[str, Variables]:
-    """Cover the Python modules that are not installed."""
-    return {
-        name: collect_variables(sys.modules[name])
-        for name, path in module_paths
-        if path.endswith(".py") and INSTALLATION_DIRECTORIES.isdisjoint(path.split("/"))
-    }
+def is_own_module(path: str) -> bool:
+    return path.endswith(".py") and INSTALLATION_DIRECTORIES.isdisjoint(path.split("/"))
 
 
-def update_value(own_value: Any, value: Any) -> Any:
-    """Return `value`, or `own_value` with its contents, since a default argument may refer to that."""
-    if type(own_value) is not type(value) or id(own_value) in assigned_values:
-        return value
-    if type(value) is dict:
-        entries = {key: update_value(own_value.get(key), element) for key, element in value.items()}
-        own_value.clear()
-        own_value.update(entries)
-    elif type(value) is set:
-        own_value.clear()
-        own_value.update(value)
-    elif type(value) is list:
-        own_value[:] = value
-    elif (
-        is_numpy_instance(value, "ndarray")
-        and own_value.flags.writeable
-        and (own_value.shape, own_value.dtype) == (value.shape, value.dtype)
-    ):
-        own_value[...] = value
-    else:
-        return value
-    assigned_values[id(own_value)] = own_value
-    return own_value
+def is_process_state(name: str, process_state: Iterable[str]) -> bool:
+    return any(f"{name}.".startswith(f"{prefix}.") for prefix in process_state)
 
 
-def assign_variables(module: types.ModuleType, pickled_variables: bytes) -> None:
-    own_variables = collect_variables(module)
-    variables = pickle.loads(pickled_variables)
-    for key, own_value in own_variables.items():
-        if key in variables and compute_digest(own_value) == compute_digest(variables[key]):
-            assigned_values[id(own_value)] = own_value
-            del variables[key]
-    for (class_name, name), value in variables.items():
-        owner = getattr(module, class_name, None) if class_name else module
-        if owner is not None:
-            setattr(owner, name, update_value(own_variables.get((class_name, name)), value))
+def make_refusal(name: str, cause: str) -> InputError:
+    return InputError(
+        f"the nodes cannot get the caller's value of {name}: {cause}. If each process may use the value that "
+        f"it makes itself, pass process_state=[{name!r}]"
+    )
+
+
+def list_members(owner: Any, path: Path) -> Iterator[tuple[Path, Any]]:
+    is_class = len(path) > 1
+    members = {**vars(owner), "__bases__": owner.__bases__} if is_class else get_namespace(owner)
+    for name, value in members.items():
+        if is_class:
+            is_implicit = name in IMPLICIT_MEMBERS or type(value) in SLOT_TYPES
+        else:
+            is_submodule = value is not None and value is sys.modules.get(f"{path[0]}.{name}")
+            is_implicit = is_submodule or (name.startswith("__") and name.endswith("__"))
+        if is_implicit:
+            continue
+        yield (*path, name), value
+        if issubclass(type(value), type):
+            if (value.__module__, *value.__qualname__.split(".")) == (*path, name):
+                yield from list_members(value, (*path, name))
+
+
+def collect_variables(module_name: str, process_state: Collection[str]) -> dict[Path, Any]:
+    members = list_members(sys.modules[module_name], (module_name,))
+    return {path: value for path, value in members if not is_process_state(".".join(path), process_state)}
+
+
+def group_variables(shared_ids: dict[Path, set[int]]) -> list[list[Path]]:
+    """Return the connected components of the variables, which their shared objects link."""
+    holders: dict[int, list[Path]] = {}
+    for path, object_ids in shared_ids.items():
+        for object_id in object_ids:
+            holders.setdefault(object_id, []).append(path)
+    groups, ungrouped_paths = [], dict.fromkeys(shared_ids, True)
+    while ungrouped_paths:
+        group = [ungrouped_paths.popitem()[0]]
+        for path in group:
+            for object_id in shared_ids[path]:
+                group += [other for other in holders.pop(object_id, ()) if ungrouped_paths.pop(other, False)]
+        groups.append(group)
+    return groups
+
+
+def capture_module_state(module_names: Collection[str], process_state: list[str]) -> ModuleState:
+    codec = VariableCodec(module_names)
+    values = dict(item for name in module_names for item in collect_variables(name, process_state).items())
+    variables, shared_ids = {}, {}
+    for path, value in values.items():
+        try:
+            description = codec.describe_value(value)
+        except Exception as error:
+            variables[path] = Variable("", defect=f"it can be neither compared nor sent ({error})")
+            continue
+        defect = find_defect(path, value, description.has_handle)
+        variables[path] = Variable(description.digest, 0, defect, is_instrumented(path, value))
+        if not defect:
+            shared_ids[path] = description.shared_ids
+    state = ModuleState({name: {} for name in module_names}, [], process_state)
+    for group in group_variables(shared_ids):
+        try:
+            state.groups.append(codec.dump_value({path: values[path] for path in group}))
+            fields: dict[str, Any] = {"group_index": len(state.groups) - 1}
+        except Exception as error:
+            fields = {"defect": f"it has changed since the import, and cannot be pickled ({error})"}
+        variables.update({path: variables[path]._replace(**fields) for path in group})
+    for path, variable in variables.items():
+        state.variables[path[0]][path] = variable
+    return state
+
+
+def find_defect(path: Path, value: Any, has_handle: bool) -> str:
+    if has_handle:
+        return "it has changed since the import, and holds native code or a file"
+    if type(value) is bool and path[-1].startswith("_") and not path[-1].endswith("__"):
+        return (
+            "it has changed since the import, and such a private flag may record that a native library is "
+            "initialized. A setting needs a name without the underscore"
+        )
+    return ""
+
+
+def is_instrumented(path: Path, value: Any) -> bool:
+    is_function = issubclass(type(value), types.FunctionType)
+    return path[-1].startswith("@py") or (is_function and "@pytest_ar" in value.__globals__)
+
+
+def find_owner(path: Path) -> Any:
+    return functools.reduce(getattr, path[1:-1], importlib.import_module(path[0]))
+
+
+class ModuleSynchronizer:
+    """Applies a ModuleState to the modules of a node, as they are imported."""
+
+    def __init__(self, state: ModuleState) -> None:
+        self.state = state
+        self.imported_names: list[str] = []  # Their code has run.
+        self.new_names: list[str] = []  # Those that are not synchronized. Loading a group can add more.
+        self.loaded_groups: dict[int, dict[Path, Any]] = {}
+
+    def add_module(self, name: str) -> None:
+        self.imported_names.append(name)
+        self.new_names.append(name)
+
+    def compute_digests(self, module_names: Iterable[str]) -> dict[Path, str]:
+        codec = VariableCodec(self.state.variables)
+        digests = {}
+        for name in module_names:
+            for path, value in collect_variables(name, self.state.process_state).items():
+                digests[path] = ""
+                with contextlib.suppress(Exception):  # It then differs from any value that can be sent.
+                    digests[path] = codec.describe_value(value).digest
+        return digests
+
+    @contextlib.contextmanager
+    def synchronize_imports(self) -> Iterator[None]:
+        """The caller's state includes what an import does to earlier modules, such as a registration."""
+        earlier_names = list(self.imported_names)
+        earlier_digests = self.compute_digests(earlier_names) if earlier_names else {}
+        yield
+        self.synchronize_new_modules()
+        for path, digest in (self.compute_digests(earlier_names) if earlier_names else {}).items():
+            variable = self.state.variables[path[0]].get(path)
+            if variable and digest not in (earlier_digests.get(path), variable.digest):
+                self.load_group(path, variable)
+        self.synchronize_new_modules()
+
+    def synchronize_new_modules(self) -> None:
+        while self.new_names:
+            names, self.new_names = self.new_names, []
+            digests = self.compute_digests(names)
+            variables = {path: item for name in names for path, item in self.state.variables[name].items()}
+            for path in sorted(digests.keys() - variables.keys(), key=len, reverse=True):
+                if len(path) == 2 or (*path[:-1], "__bases__") in variables:
+                    delattr(find_owner(path), path[-1])
+            for path, variable in variables.items():
+                if not variable.defect and variable.group_index in self.loaded_groups:
+                    self.assign_variable(path, self.loaded_groups[variable.group_index][path])
+                elif not variable.digest or variable.digest != digests.get(path):
+                    self.load_group(path, variable)
+
+    def load_group(self, path: Path, variable: Variable) -> None:
+        if variable.defect:
+            raise make_refusal(".".join(path), variable.defect)
+        try:
+            values = load_value(self.state.groups[variable.group_index])
+        except Exception as error:
+            raise make_refusal(".".join(path), f"it cannot be unpickled ({error!r})") from error
+        self.loaded_groups[variable.group_index] = values
+        for member_path, value in values.items():
+            if member_path[0] in self.imported_names:
+                self.assign_variable(member_path, value)
+
+    def assign_variable(self, path: Path, value: Any) -> None:
+        try:
+            # An Enum refuses an assignment to a member, even of the same value.
+            (setattr if len(path) == 2 else type.__setattr__)(find_owner(path), path[-1], value)
+        except (AttributeError, TypeError) as error:
+            raise make_refusal(".".join(path), f"it cannot be assigned ({error})") from error

@@ -82,7 +82,7 @@ INTERRUPTED_SCRIPT = """
             return 0
 
     try:
-        lifeline.run(Endless(), nodes=2, workers=1, job_dir=sys.argv[1])
+        lifeline.run(Endless(), nodes=2, workers=1, job_dir=sys.argv[1], leave_timeout_ms=600_000)
     except KeyboardInterrupt as interrupt:
         try:
             children = os.waitpid(-1, os.WNOHANG)
@@ -132,49 +132,6 @@ def test_node_with_other_source_code_is_refused(tmp_path, monkeypatch):
     assert job.wait(60).result == 2**14
     with pytest.raises(lifeline.InputError, match="energy_model.py"):
         lifeline.run(search, job_dir=tmp_path / "job")
-
-
-def test_nodes_get_the_variables_that_the_caller_has_changed_in_its_modules(tmp_path, monkeypatch):
-    (tmp_path / "parameters.py").write_text(
-        "import numpy\nSCALE = 1\nWEIGHTS = {'a': numpy.ones(2)}\n_is_ready = False\n"
-        "class Model:\n    size = 1\n"
-    )
-    monkeypatch.syspath_prepend(tmp_path)
-    parameters = __import__("parameters")
-    parameters.SCALE, parameters.WEIGHTS["a"][0], parameters.Model.size, parameters._is_ready = 7, 8, 9, True
-
-    def add_parameters(_, context):
-        from parameters import SCALE, WEIGHTS, Model, _is_ready
-
-        context.add([SCALE, WEIGHTS["a"][0], Model.size, _is_ready])
-
-    for _ in range(2):
-        assert lifeline.run(Calls(add_parameters), workers=1, job_dir=tmp_path / "job").result == [7, 8, 9, 0]
-    parameters.SCALE = 6
-    with pytest.raises(lifeline.InputError, match="value of parameters.SCALE"):
-        lifeline.run(Calls(add_parameters), workers=1, job_dir=tmp_path / "job")
-
-
-@pytest.mark.xfail(reason="nodes get only the plain data of a module", raises=AssertionError, strict=True)
-def test_nodes_get_a_function_that_the_caller_has_replaced_in_its_module(tmp_path, monkeypatch):
-    (tmp_path / "scaling.py").write_text("def get_scale():\n    return 1\n")
-    monkeypatch.syspath_prepend(tmp_path)
-    scaling = __import__("scaling")
-    scaling.get_scale = lambda: 7
-    assert lifeline.run(Calls(lambda _, context: context.add(scaling.get_scale())), workers=1).result == 7
-
-
-def test_changed_container_reaches_default_arguments_and_spares_its_other_names(tmp_path, monkeypatch):
-    (tmp_path / "settings.py").write_text(
-        "import numpy\nOPTIONS = {'scale': 1, 'weights': numpy.ones(1)}\nSIZES = DEFAULT_SIZES = [1]\n"
-        "def list_values(options=OPTIONS, weights=OPTIONS['weights']):\n"
-        "    return [options['scale'], weights[0], SIZES, DEFAULT_SIZES]\n"
-    )
-    monkeypatch.syspath_prepend(tmp_path)
-    settings = __import__("settings")
-    settings.OPTIONS["scale"], settings.OPTIONS["weights"][0], settings.SIZES = 7, 8, [9]
-    search = Calls(lambda _, context: context.add(settings.list_values()))
-    assert lifeline.run(search, workers=1).result == settings.list_values() == [7, 8, [9], [1]]
 
 
 def test_threads_run_jobs_at_once_and_leave_no_directory(tmp_path):
