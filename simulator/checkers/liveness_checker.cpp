@@ -95,7 +95,7 @@ void LivenessChecker::on_view(const View& view) {
   check_property(
       std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
           !is_overdue(last_membership_change_time_, placement_timeout + cluster_->get_settings().copy_time),
-      "liveness", "view {} still moves replicas", view.epoch);
+      "liveness", "view {} still moves replicas", to_number(view.epoch));
   std::erase_if(retirement_times_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   for (const ShardConfig& shard : view.shards) {
     if (shard.is_retiring()) {

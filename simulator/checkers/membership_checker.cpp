@@ -9,12 +9,12 @@ namespace lifeline::detail::simulator {
 
 void MembershipChecker::on_view(const View& view) {
   check_property(view.epoch == previous_view_.epoch + 1 && !previous_view_.has_ended(), "view structure",
-                 "view {} follows view {}, which is {}", view.epoch, previous_view_.epoch,
-                 get_name(previous_view_.outcome.state));
-  check_property(!view.voters.empty(), "view structure", "view {} has no voters", view.epoch);
+                 "view {} follows view {}, which is {}", to_number(view.epoch),
+                 to_number(previous_view_.epoch), get_name(previous_view_.outcome.state));
+  check_property(!view.voters.empty(), "view structure", "view {} has no voters", to_number(view.epoch));
   for (const NodeId voter : view.voters) {
     check_property(view.find_member(voter) != nullptr, "view structure", "voter n{} is no member of view {}",
-                   to_number(voter), view.epoch);
+                   to_number(voter), to_number(view.epoch));
   }
   for (const ShardConfig& shard : view.shards) {
     if (shard.version == view.epoch || view.members.size() != previous_view_.members.size()) {
@@ -30,8 +30,8 @@ void MembershipChecker::on_view(const View& view) {
   }
   const JobDirectory& directory = cluster_->get_directory();
   check_property(view.recovery.saved_snapshot <= directory.get_latest_snapshot_id(), "snapshot",
-                 "view {} records snapshot {} as saved, but it has no manifest", view.epoch,
-                 view.recovery.saved_snapshot);
+                 "view {} records snapshot {} as saved, but it has no manifest", to_number(view.epoch),
+                 to_number(view.recovery.saved_snapshot));
   previous_view_ = view;
 }
 
@@ -40,7 +40,7 @@ void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) 
   for (const NodeId holder : holders) {
     check_property(view.find_member(holder) != nullptr && std::ranges::count(holders, holder) == 1,
                    "view structure", "n{} is no member of view {}, or holds shard {} twice",
-                   to_number(holder), view.epoch, to_number(shard.id));
+                   to_number(holder), to_number(view.epoch), to_number(shard.id));
   }
 }
 
@@ -55,8 +55,8 @@ void MembershipChecker::check_redundancy(const View& view, const ShardConfig& sh
            member->process.memory_limit_bytes == unlimited_memory_bytes;
   });
   check_property(std::ssize(shard.replicas) >= staying_count, "redundancy",
-                 "view {} reduces shard {} to {} replicas, although {} of the previous ones stay", view.epoch,
-                 to_number(shard.id), shard.replicas.size(), staying_count);
+                 "view {} reduces shard {} to {} replicas, although {} of the previous ones stay",
+                 to_number(view.epoch), to_number(shard.id), shard.replicas.size(), staying_count);
 }
 
 void MembershipChecker::check_evictions(const View& view) {
@@ -72,7 +72,7 @@ void MembershipChecker::check_evictions(const View& view) {
     if (view.find_member(member.id) == nullptr && process.is_alive() && !process.is_leaving() &&
         !process.get_history().is_straggler) {
       check_property(budget.is_impaired(process) || cluster_->get_time() <= quorum_repair_time_,
-                     "false eviction", "view {} evicts n{}, which had no fault", view.epoch,
+                     "false eviction", "view {} evicts n{}, which had no fault", to_number(view.epoch),
                      to_number(member.id));
     }
   }
@@ -91,8 +91,8 @@ void MembershipChecker::check_large_value(const View& view, const std::optional<
         root != replicas.end() &&
             static_cast<const TaskMachine&>(root->second->get_machine()).get_values().get_stored_size(*id) ==
                 id->size,
-        "committed value", "view {} names a value that the root shard's replica on n{} lacks", view.epoch,
-        to_number(node));
+        "committed value", "view {} names a value that the root shard's replica on n{} lacks",
+        to_number(view.epoch), to_number(node));
   }
 }
 

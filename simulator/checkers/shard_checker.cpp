@@ -81,14 +81,14 @@ void ShardChecker::on_view(const View& view) {
   }
   remove_deleted_shards(view);
   check_property(!view.is_round_finished || has_finished_round(committed_states_), "early done",
-                 "view {} finishes a round before a finish has committed", view.epoch);
+                 "view {} finishes a round before a finish has committed", to_number(view.epoch));
   if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
     const Workload& workload = cluster_->get_settings().workload;
     const TaskSum completed = check_committed_states("conservation");
     const std::uint64_t task_count =
         workload.phase_task_counts.at(phase_index_) + workload.get_keyed_tasks().get_size();
     check_property(completed.count == task_count || view.is_round_finished, "early done",
-                   "view {} ends phase {} with {} of {} tasks completed", view.epoch, phase_index_,
+                   "view {} ends phase {} with {} of {} tasks completed", to_number(view.epoch), phase_index_,
                    completed.count, task_count);
   }
   phase_index_ = view.phase.index;
@@ -142,7 +142,7 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
     const ShardState* other = other_history == nullptr ? nullptr : other_history->find_state(state.index);
     check_property(other == nullptr || *other == state, "log agreement",
                    "n{} and n{} have different states of shard {} at index {}", to_number(node),
-                   to_number(process.get_id()), to_number(shard), state.index);
+                   to_number(process.get_id()), to_number(shard), to_number(state.index));
   }
 }
 
@@ -159,7 +159,7 @@ void ShardChecker::advance_committed_state(const ShardConfig& config, const Repl
   for (const NodeId node : list_holders(config)) {
     // A learner that has not seen this term may hold entries of the previous primary that no replica has.
     if (const ReplicaHistory* other = find_history(node, config.id);
-        other != nullptr && (config.has_replica(node) || other->epoch >= config.term)) {
+        other != nullptr && (config.has_replica(node) || make_term(other->epoch) >= config.term)) {
       select_earlier_state(*other);
     }
   }
@@ -174,7 +174,7 @@ void ShardChecker::check_durability(const ShardConfig& config) {
     const LogIndex last_index = history == nullptr ? 0 : history->states.back().index;
     check_property(last_index >= commit_index, "durability",
                    "in-sync replica n{} of shard {} has index {}, but index {} is committed", to_number(node),
-                   to_number(config.id), last_index, commit_index);
+                   to_number(config.id), to_number(last_index), to_number(commit_index));
     if (history != nullptr && last_index < committed.index) {
       // A primary without backups holds commits back for a learner, which is then promoted without the rest.
       committed = history->states.back();
@@ -182,7 +182,7 @@ void ShardChecker::check_durability(const ShardConfig& config) {
     const ShardState* state = history == nullptr ? nullptr : history->find_state(committed.index);
     check_property(state == nullptr || *state == committed, "durability",
                    "in-sync replica n{} of shard {} differs from the committed state at index {}",
-                   to_number(node), to_number(config.id), committed.index);
+                   to_number(node), to_number(config.id), to_number(committed.index));
   }
 }
 

@@ -35,7 +35,7 @@ ViewPointer SharedViews::adopt_view(View view) {
   const auto [entry, is_new] =
       records_.try_emplace({view.run_id, view.epoch}, Record{.view_hash = view_hash});
   check_property(entry->second.view_hash == view_hash, "view agreement",
-                 "two nodes have different views for epoch {}", view.epoch);
+                 "two nodes have different views for epoch {}", to_number(view.epoch));
   ViewPointer shared = entry->second.view.lock();
   if (!shared) {
     shared = std::make_shared<const View>(std::move(view));

@@ -47,13 +47,14 @@ std::string describe_message(BytesView message) {
   }
   const MessageHeader& header = parts->first;
   return fmt::format("{} from n{}, epoch {}, {} bytes", get_message_name(header.type),
-                     to_number(header.sender), header.epoch, message.size());
+                     to_number(header.sender), to_number(header.epoch), message.size());
 }
 
 std::string describe_view(const View& view) {
-  std::string text = fmt::format("VIEW {} phase {} snapshot {}/{}/{} members", view.epoch, view.phase.index,
-                                 view.recovery.started_snapshot, view.recovery.settled_snapshot,
-                                 view.recovery.saved_snapshot);
+  std::string text =
+      fmt::format("VIEW {} phase {} snapshot {}/{}/{} members", to_number(view.epoch), view.phase.index,
+                  to_number(view.recovery.started_snapshot), to_number(view.recovery.settled_snapshot),
+                  to_number(view.recovery.saved_snapshot));
   for (const Member& member : view.members) {
     text += fmt::format(" n{}{}", to_number(member.id), member.is_leaving ? "(leaving)" : "");
   }

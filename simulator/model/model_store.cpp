@@ -52,7 +52,7 @@ std::vector<Bytes> JobDirectory::read_pieces(const SavedShard& shard) {
       const auto section = sections.find({extent.writer, offset});
       check_property(section != sections.end() && section->second.shard == shard.id, "snapshot",
                      "a manifest precedes a section of shard {} in snapshot {}", to_number(shard.id),
-                     extent.snapshot);
+                     to_number(extent.snapshot));
       pieces.insert(pieces.end(), section->second.pieces.begin(), section->second.pieces.end());
       offset += section->second.size;
     }

@@ -81,7 +81,7 @@ void LoadMonitor::write_row() {
   *output_ << fmt::format(
                   "{:7.0f} {:6} {:6} {:7.2f} | {:12.1f} {:7.0f} {:6.0f} | {:10.1f} {:7.1f} | {:17.1f} {:4} "
                   "{:6} | {:12.0f} {:14.0f}\n",
-                  to_seconds(cluster_->get_time()), processes.size(), view.epoch,
+                  to_seconds(cluster_->get_time()), processes.size(), to_number(view.epoch),
                   100 * busy_seconds /
                       (granted_seconds - std::exchange(previous_granted_seconds_, granted_seconds)),
                   message_rate_sum / node_count, maximum_message_rate, coordinator_message_rate,

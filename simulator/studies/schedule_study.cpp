@@ -136,7 +136,8 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   output << fmt::format(
       "run {} after {:.3f} simulated seconds, {} processes, {} views, {} fencings, {} events\n",
       get_name(result.status), to_seconds(cluster.get_time()), cluster.get_processes().size(),
-      cluster.get_latest_view().epoch, result.fencing_count, cluster.get_events().get_event_count());
+      to_number(cluster.get_latest_view().epoch), result.fencing_count,
+      cluster.get_events().get_event_count());
   if (result.status != RunStatus::finished) {
     return result;
   }

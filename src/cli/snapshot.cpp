@@ -64,8 +64,8 @@ CommandAction define_snapshot_command(CLI::App& command) {
     JobClient client(job->get_existing_location());
     for (unsigned attempt = 1; attempt <= max_attempt_count; ++attempt) {
       if (const std::optional<RunDescription> run = take_snapshot(client, job->timeout)) {
-        print_output(
-            fmt::format("saved snapshot {} of run {}\n", run->view.recovery.saved_snapshot, run->run_number));
+        print_output(fmt::format("saved snapshot {} of run {}\n",
+                                 to_number(run->view.recovery.saved_snapshot), run->run_number));
         return ExitCode::success;
       }
       client.follow_job(100ms * attempt, job->timeout);

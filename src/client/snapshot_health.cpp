@@ -22,16 +22,18 @@ std::optional<SnapshotProblem> find_snapshot_problem(const View& view, const Job
         fmt::format(
             "waiting for more nodes: {} of the {} shards of snapshot {} of run {} are not loaded, because "
             "the members have {}B of memory, and {} replicas of all shards need about {}B",
-            view.count_unloaded_shards(), view.restored_snapshot.shard_count, view.restored_snapshot.id,
-            view.restored_snapshot.run_number, format_quantity(static_cast<double>(demand->available_bytes)),
-            settings.replica_count, format_quantity(static_cast<double>(demand->required_bytes)))};
+            view.count_unloaded_shards(), view.restored_snapshot.shard_count,
+            to_number(view.restored_snapshot.id), view.restored_snapshot.run_number,
+            format_quantity(static_cast<double>(demand->available_bytes)), settings.replica_count,
+            format_quantity(static_cast<double>(demand->required_bytes)))};
   }
   if (const char* blocker = view.find_snapshot_blocker()) {
     return SnapshotProblem{Kind::blocked, fmt::format("no snapshots are taken, because {}", blocker)};
   }
   if (recovery.is_snapshot_failing()) {
-    return SnapshotProblem{Kind::failing, fmt::format("snapshot {} failed: {}", recovery.failure.snapshot,
-                                                      recovery.failure.cause)};
+    return SnapshotProblem{
+        Kind::failing,
+        fmt::format("snapshot {} failed: {}", to_number(recovery.failure.snapshot), recovery.failure.cause)};
   }
   if (snapshot_age >= get_stale_snapshot_age(settings)) {
     return SnapshotProblem{

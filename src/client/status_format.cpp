@@ -81,8 +81,8 @@ std::optional<SnapshotProblem> find_snapshot_problem(const JobStatus& status) {
 std::string describe_snapshots(const JobStatus& status) {
   const SnapshotId snapshot = status.run->view.recovery.saved_snapshot;
   const std::string text = snapshot == 0 ? "no snapshot in this run"
-                                         : fmt::format("latest snapshot: {}, {:.0f} s ago", snapshot,
-                                                       to_seconds(status.snapshot_age));
+                                         : fmt::format("latest snapshot: {}, {:.0f} s ago",
+                                                       to_number(snapshot), to_seconds(status.snapshot_age));
   const std::optional<SnapshotProblem> problem = find_snapshot_problem(status);
   return problem ? fmt::format("{}; {}", text, problem->text) : text;
 }
@@ -141,9 +141,10 @@ std::vector<std::pair<std::string, std::string>> describe_objective(const JobSta
 
 std::string format_summary(const JobStatus& status) {
   const View& view = status.run->view;
-  std::string text = fmt::format("running: {}, run {}, epoch {}, {} rejected messages\n",
-                                 format_duration(to_seconds(status.run->elapsed_time)),
-                                 status.run->run_number, view.epoch, status.get_rejected_message_count());
+  std::string text =
+      fmt::format("running: {}, run {}, epoch {}, {} rejected messages\n",
+                  format_duration(to_seconds(status.run->elapsed_time)), status.run->run_number,
+                  to_number(view.epoch), status.get_rejected_message_count());
   const auto add_line = [&text](std::string_view label, std::string_view value) {
     text += fmt::format("{:<12}{}\n", label, value);
   };
@@ -207,7 +208,7 @@ std::string format_member_row(const MemberStatus& status, const View& view) {
 
 std::string format_status_json(const JobStatus& status) {
   nlohmann::ordered_json document{{"state", get_state_name(status.state)},
-                                  {"epoch", status.epoch},
+                                  {"epoch", to_number(status.epoch)},
                                   {"task_count", status.work.task_count},
                                   {"rejected_message_count", status.get_rejected_message_count()}};
   if (!status.cause.empty()) {
@@ -227,7 +228,7 @@ std::string format_status_json(const JobStatus& status) {
     document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
     document["slow_nodes"] = list_stragglers(status.run->view);
     document["has_snapshots"] = status.run->view.find_directory_holder() != nullptr;
-    document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
+    document["latest_snapshot"] = to_number(status.run->view.recovery.saved_snapshot);
     document["task_shard_count"] = status.run->view.count_task_shards();
     if (status.run->view.recovery.saved_snapshot > 0) {
       document["snapshot_age_seconds"] = to_seconds(status.snapshot_age);

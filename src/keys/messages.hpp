@@ -12,7 +12,7 @@ namespace lifeline::detail {
 struct KeyStreamId {
   ShardId partition = ShardId::none;
   std::uint32_t range_depth = 0;
-  Epoch term = 0;
+  Term term = 0;
   std::uint64_t phase_index = 0;
 
   friend bool operator==(const KeyStreamId&, const KeyStreamId&) = default;

@@ -192,9 +192,11 @@ void Membership::on_decision(const SharedBytes& delta) {
                                  member.process.pid, coordinator_.describe_eviction(member.id)));
     }
   }
-  environment.log_event("view_changed",
-                        fmt::format("{} members; voters {}", view.members.size(),
-                                    fmt::join(view.voters | std::views::transform(to_number<NodeId>), " ")));
+  environment.log_event(
+      "view_changed",
+      fmt::format(
+          "{} members; voters {}", view.members.size(),
+          fmt::join(view.voters | std::views::transform([](NodeId id) { return to_number(id); }), " ")));
 }
 
 void Membership::on_install(const View& previous, NodeId source) {

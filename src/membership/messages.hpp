@@ -176,7 +176,7 @@ struct Report {
   std::vector<LoadedShard> loaded_shards;
   std::vector<SealedShard> sealed_shards;
   std::map<ShardId, ShardUsage> shard_usages;
-  std::map<ShardId, Epoch> rollbacks;      ///< See ViewRequests.
+  std::map<ShardId, Term> rollbacks;       ///< See ViewRequests.
   std::vector<ShardId> ready_shards;       ///< See ViewRequests.
   std::uint64_t finished_phase_count = 0;  ///< See ViewRequests.
   bool needs_object_pool = false;

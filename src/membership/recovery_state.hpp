@@ -12,7 +12,7 @@
 namespace lifeline::detail {
 
 /// Numbers the snapshots of one run from 1. Id 0 stands for the state from which the run started.
-using SnapshotId = std::uint64_t;
+using SnapshotId = Ordinal<struct SnapshotTag>;
 
 struct Suspension {
   std::string cause;

@@ -78,7 +78,7 @@ struct ShardConfig {
   ShardId id = ShardId::none;
   ShardKind kind = ShardKind::tasks;
   Epoch version = 0;           ///< The epoch of the last change.
-  Epoch term = 0;              ///< The epoch in which the primary last changed or rolled back (R39).
+  Term term = 0;               ///< Changes with the primary, and with each rollback (R39).
   bool is_first_term = false;  ///< The term has not changed since the shard was empty.
   /// The member that is to be primary as soon as it is in sync. A task shard loses its owner for good.
   NodeId owner = NodeId::none;

@@ -108,7 +108,7 @@ void ViewLog::append_delta(const SharedBytes& delta) {
 
 ViewUpdate ViewLog::make_update(Epoch epoch) const {
   const View& view = context_.get_view();
-  const Epoch delta_count = view.epoch - epoch;
+  const std::uint64_t delta_count = view.epoch - epoch;
   if (delta_count > deltas_.size()) {
     return {.view = SharedBytes(encode(view))};
   }

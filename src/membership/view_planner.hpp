@@ -31,7 +31,7 @@ struct ViewRequests {
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
   /// Task shards whose owners must roll back (R39), each with the term that is to end.
-  std::map<ShardId, Epoch> rollbacks;
+  std::map<ShardId, Term> rollbacks;
   std::uint64_t finished_phase_count = 0;  ///< R243: 1 + the latest phase in which a `finish` has committed.
   std::set<ShardId> ready_shards;          ///< R57: pending shards whose primaries have received their views.
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).

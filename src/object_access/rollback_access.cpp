@@ -21,8 +21,8 @@ void RollbackAccess::begin_speculation() {
   has_improved_bound_ = false;
   has_used_cache_ = false;
   // A rollback that emptied the caches would make a search that relies on them exponential, or endless.
-  committed_cache_scope_ =
-      exchange_cache_scope({speculative_caches_, proposer_.term + 1, proposer_.term + 1});
+  const std::uint64_t generation = to_number(proposer_.term) + 1;
+  committed_cache_scope_ = exchange_cache_scope({speculative_caches_, generation, generation});
 }
 
 const CacheHandle* RollbackAccess::load_cache(ObjectAddress address, const void* type,

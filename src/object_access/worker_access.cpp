@@ -137,8 +137,9 @@ void WorkerAccess::track_uncommitted_update(Call& call) {
   auto& [id, hashed_byte_count] = *next_publication_;
   const Bytes task = hashed_byte_count < max_hashed_byte_count ? encode_running_task() : Bytes();
   hashed_byte_count += task.size();
-  call.origin = {
-      .task_hash = task.empty() ? id : hash_bytes(task), .publication_id = id, .term = proposer_->term};
+  call.origin = {.task_hash = task.empty() ? id : hash_bytes(task),
+                 .publication_id = id,
+                 .term = to_number(proposer_->term)};
   call.on_unconfirmed = [this](const Call& update, BytesView result) {
     announce_confirmation();
     confirmations_.add_unconfirmed_call(update, decode<UnconfirmedResult>(result));

@@ -112,7 +112,7 @@ struct TermQuery {
   static constexpr Lane lane = Lane::control;
   std::uint32_t shard_index = 0;
   std::uint64_t request_id = 0;
-  Epoch term = 0;
+  Term term = 0;
 };
 
 struct TermConfirmation {

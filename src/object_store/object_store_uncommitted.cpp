@@ -45,7 +45,7 @@ void ObjectStore::store_uncommitted_updates(const ObjectAddress& address, const 
 OperationResult ObjectStore::execute_task_operation(const Operation& operation, std::uint64_t phase_index,
                                                     const Proposer& proposer) {
   // R222: the repetition of a rolled-back task may have committed already, and released a client's update.
-  if (operation.origin && operation.origin->term != proposer.term) {
+  if (operation.origin && Term(operation.origin->term) != proposer.term) {
     return {CallStatus::cancelled};
   }
   const OperationResult result = execute_operation(operation);

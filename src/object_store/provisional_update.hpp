@@ -14,7 +14,7 @@ namespace lifeline::detail {
 /// The workers of one node between two rollbacks.
 struct Proposer {
   std::uint32_t run_number = 0;  ///< 0 while the node has no active task shard.
-  Epoch term = 0;
+  Term term = 0;
   ShardId shard = ShardId::none;
 
   friend auto operator<=>(const Proposer&, const Proposer&) = default;

@@ -290,7 +290,8 @@ void RequestStream::visit_calls(const std::function<void(CallPointer&)>& visit) 
 
 void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_session) {
   if (ends_session || !batches_.empty()) {
-    session_ = opening_request_id_ = term_ = 0;
+    session_ = opening_request_id_ = 0;
+    term_ = 0;
   }
   std::ranges::move(refused_calls_, std::back_inserter(calls));
   refused_calls_.clear();

@@ -130,7 +130,7 @@ class RequestStream {
   std::uint64_t opening_preceding_id_ = 0;  ///< Like Batch::preceding_id.
   std::uint64_t answered_probe_id_ = 0;
   std::uint64_t last_sequence_ = 0;
-  Epoch term_ = 0;
+  Term term_ = 0;
   Epoch version_ = 0;
   Time query_resume_time_{};  ///< After a backup has missed a query, reads use the barrier until then.
   bool has_progressed_ = true;

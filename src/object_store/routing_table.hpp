@@ -10,7 +10,7 @@ namespace lifeline::detail {
 
 struct Route {
   ShardId shard = ShardId::none;
-  Epoch term = 0;
+  Term term = 0;
   NodeId primary = NodeId::none;  ///< `none` while the shard is unavailable.
   NodeId owner = NodeId::none;
   Address address;

@@ -45,7 +45,7 @@ class ClientLogWriter {
 
  private:
   struct ShardProgress {
-    Epoch term = 0;  ///< In which this node has last written the records that the replica kept.
+    Term term = 0;  ///< In which this node has last written the records that the replica kept.
     Ticket last_ticket = 0;
     std::uint64_t durable_number = 0;
   };

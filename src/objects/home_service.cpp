@@ -195,7 +195,7 @@ std::optional<std::vector<std::uint32_t>> HomeService::poll_trial(Primary& prima
   if (queued.trial_id != 0) {
     ObjectMachine& machine = get_object_machine(primary);
     ShardTrial& current = trials_[queued.request.shard_index];
-    if (const Epoch term = primary.get_config().term; current.id != queued.trial_id || current.term != term) {
+    if (const Term term = primary.get_config().term; current.id != queued.trial_id || current.term != term) {
       current = {.id = queued.trial_id, .term = term, .trial = machine.start_trial(queued.request)};
     }
     if (!machine.has_finished(current.trial.ticket)) {
@@ -358,7 +358,7 @@ void HomeService::expire_sessions() {
       log_writer_.is_congested() || reply_gate_.has_reply_since(context_.get_time() - interval);
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
-    const bool is_settled = primary->get_config().term <= expiry_epoch_;
+    const bool is_settled = primary->get_config().term <= make_term(expiry_epoch_);
     if (is_first || !is_settled || are_clients_waiting || context_.get_view().snapshot_origin.is_final ||
         !primary->is_serving()) {
       continue;

@@ -86,7 +86,7 @@ class HomeService {
   /// It is valid until its shard executes another session's batch, or begins another term.
   struct ShardTrial {
     std::uint64_t id = 0;
-    Epoch term = 0;
+    Term term = 0;
     ObjectMachine::Trial trial;
   };
 

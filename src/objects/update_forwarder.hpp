@@ -25,7 +25,7 @@ class UpdateForwarder {
  private:
   /// Valid while its shard has this term and range.
   struct Listing {
-    Epoch term = 0;
+    Term term = 0;
     HashRange range;
     ObjectMachine::PendingResult<Bytes> updates;
   };

@@ -26,7 +26,7 @@ class ChannelEndpoint {
 
  private:
   struct Route {
-    Epoch target_term = 0;
+    Term target_term = 0;
     SendWindow window;
   };
 

@@ -118,8 +118,9 @@ void FollowerService::on_append(const Sender& sender, Append append) {
     return;
   }
   Replica& replica = *entry->second;
-  const StreamReceipt receipt = receive_items(append.position, append.entries, replica.get_last_index(),
-                                              [&](LogEntry next) { replica.append_entry(std::move(next)); });
+  const StreamReceipt receipt =
+      receive_items(append.position, append.entries, to_number(replica.get_last_index()),
+                    [&](LogEntry next) { replica.append_entry(std::move(next)); });
   const Time previous_append_time = std::exchange(append_times_[append.target.shard], context_.get_time());
   if (append.commit_index > replica.get_commit_index()) {
     // The commit index advances only with this node's replies, but the previous one may be a checkpoint old.

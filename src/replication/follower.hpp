@@ -25,7 +25,7 @@ class FollowerService {
  private:
   /// The copy that this node receives, or has received, as a learner.
   struct Copy {
-    Epoch term = 0;
+    Term term = 0;
     Epoch learner_since = 0;
     std::uint64_t piece_count = 0;
     std::unique_ptr<Replica> partial_replica;  ///< Null once it is complete and in the store.
@@ -53,9 +53,9 @@ class FollowerService {
   ReplicaStore& replicas_;
   const MachineFactory& make_machine_;
   std::map<ShardId, Copy> copies_;
-  std::map<ShardId, HeldReply> held_replies_;                   ///< The latest for each shard.
-  std::map<std::pair<ShardId, Epoch>, Time> sync_reply_times_;  ///< By term.
-  std::map<ShardId, Time> append_times_;                        ///< The arrival of the latest Append.
+  std::map<ShardId, HeldReply> held_replies_;                  ///< The latest for each shard.
+  std::map<std::pair<ShardId, Term>, Time> sync_reply_times_;  ///< By term.
+  std::map<ShardId, Time> append_times_;                       ///< The arrival of the latest Append.
 };
 
 }  // namespace lifeline::detail

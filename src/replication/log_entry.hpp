@@ -5,7 +5,7 @@
 namespace lifeline::detail {
 
 /// The position of an entry in a shard's log, from 1.
-using LogIndex = std::uint64_t;
+using LogIndex = Ordinal<struct LogTag>;
 
 struct LogEntry {
   enum class Kind : std::uint8_t {

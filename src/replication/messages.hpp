@@ -13,7 +13,7 @@ namespace lifeline::detail {
 /// Names one primary's tenure of a shard. A follower rejects messages of an earlier term.
 struct ShardTerm {
   ShardId shard = ShardId::none;
-  Epoch term = 0;
+  Term term = 0;
 };
 
 struct SyncRequest {

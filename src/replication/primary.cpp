@@ -161,28 +161,28 @@ void Primary::on_sync_reply(NodeId sender, SyncReply reply) {
   const auto entry = followers_.find(sender);
   // R6: a backup that has become a learner since it replied has deleted its replica, and needs a copy.
   if (is_serving_ || entry == followers_.end() || !entry->second.is_counted || entry->second.is_started ||
-      reply.entries.size() > reply.last_index) {
+      reply.entries.size() > to_number(reply.last_index)) {
     return;
   }
-  receive_items({.previous = reply.last_index - reply.entries.size()}, reply.entries,
-                replica_.get_last_index(), [this](LogEntry adopted) {
+  receive_items({.previous = to_number(reply.last_index) - reply.entries.size()}, reply.entries,
+                to_number(replica_.get_last_index()), [this](LogEntry adopted) {
                   context_.trace_branch("longer_log_adopted");
                   replica_.append_entry(std::move(adopted));
                 });
   check_invariant(reply.last_index <= replica_.get_last_index(), "a sync reply holds all missing entries");
   entry->second.is_started = true;
-  entry->second.window = SendWindow(reply.last_index);
+  entry->second.window = SendWindow(to_number(reply.last_index));
   update_serving();
 }
 
 void Primary::on_append_reply(NodeId sender, const AppendReply& reply) {
   const auto entry = followers_.find(sender);
   if (entry != followers_.end() && entry->second.is_started && !entry->second.copy) {
-    SendWindow& window = entry->second.window;
-    const LogIndex previous_index = window.get_acknowledged();
-    window.record_receipt(context_, reply.receipt);
-    entry->second.commit_credit +=
-        get_earned_credit(replica_.count_bytes_between(previous_index, window.get_acknowledged()));
+    auto& follower = entry->second;
+    const LogIndex previous_index = follower.get_acknowledged_index();
+    follower.window.record_receipt(context_, reply.receipt);
+    follower.commit_credit +=
+        get_earned_credit(replica_.count_bytes_between(previous_index, follower.get_acknowledged_index()));
   }
 }
 
@@ -213,13 +213,13 @@ void Primary::update_commit_index() {
   LogIndex retained_index = replica_.get_last_index();
   for (const auto& [node, follower] : followers_) {
     if (follower.is_counted) {
-      commit_index = std::min(commit_index, follower.window.get_acknowledged());
+      commit_index = std::min(commit_index, follower.get_acknowledged_index());
     } else if (follower.commit_credit < 0) {
       // Every writer limits its uncommitted entries, so this is back pressure on all of them.
       commit_index = std::min(commit_index, previous_commit_index);
     }
     if (follower.is_started) {
-      retained_index = std::min(retained_index, follower.window.get_acknowledged());
+      retained_index = std::min(retained_index, follower.get_acknowledged_index());
     }
   }
   replica_.advance_commit_index(commit_index);
@@ -273,7 +273,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
   if (!std::exchange(learner.is_started, true)) {
     learner.copy_index = replica_.get_last_index();
     release_entries();  // The promotion waits for the commit of `copy_index`.
-    learner.window = SendWindow(learner.copy_index);
+    learner.window = SendWindow(to_number(learner.copy_index));
     learner.commit_credit = window_bytes;
     learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since}, replica_);
   }
@@ -283,7 +283,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
   }
   send_entries(node, learner);
   // R6: commits wait for the learner from the moment that it lags by less than one window.
-  if (learner.window.get_sent() >= released_index_) {
+  if (learner.get_sent_index() >= released_index_) {
     context_.trace_branch("learner_counted");
     if (learner.commit_credit < 0) {
       context_.trace_branch("learner_counted_under_back_pressure");
@@ -294,12 +294,12 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
 }
 
 void Primary::send_entries(NodeId node, Follower& follower) {
-  const SendWindow& window = follower.window;
-  while (window.get_sent() < released_index_ &&
-         replica_.count_bytes_between(window.get_acknowledged(), window.get_sent()) < window_bytes) {
-    send_append(node, follower, replica_.get_entries_after(window.get_sent(), piece_bytes));
+  while (follower.get_sent_index() < released_index_ &&
+         replica_.count_bytes_between(follower.get_acknowledged_index(), follower.get_sent_index()) <
+             window_bytes) {
+    send_append(node, follower, replica_.get_entries_after(follower.get_sent_index(), piece_bytes));
   }
-  if (window.is_probe_due(context_, messenger_.get_flow_control(), node)) {
+  if (follower.window.is_probe_due(context_, messenger_.get_flow_control(), node)) {
     send_append(node, follower, {});
   }
 }
@@ -324,12 +324,12 @@ std::optional<Promotion> Primary::make_promotion(NodeId learner) const {
     if (holder.is_counted) {
       // That holder may be promoted first, by a request that did not name this learner.
       required_index = std::max(required_index, holder.copy_index);
-      if (!holder.is_started || holder.window.get_acknowledged() < follower.copy_index) {
+      if (!holder.is_started || holder.get_acknowledged_index() < follower.copy_index) {
         promotion.lagging_holders.push_back(node);
       }
     }
   }
-  const bool is_ready = follower.window.get_acknowledged() >= required_index &&
+  const bool is_ready = follower.get_acknowledged_index() >= required_index &&
                         (promotion.lagging_holders.empty() || context_.is_due(follower.lag_deadline));
   return is_ready ? std::optional(std::move(promotion)) : std::nullopt;
 }

@@ -95,6 +95,9 @@ class Primary {
     std::int64_t commit_credit = 0;
     std::optional<CopySender> copy;
     SendWindow window;
+
+    [[nodiscard]] LogIndex get_acknowledged_index() const { return LogIndex(window.get_acknowledged()); }
+    [[nodiscard]] LogIndex get_sent_index() const { return LogIndex(window.get_sent()); }
   };
 
   struct CommitCallback {

@@ -123,10 +123,10 @@ void Replica::append_entry(LogEntry entry) {
     case LogEntry::Kind::barrier:
       break;
     case LogEntry::Kind::capture:
-      apply_capture(appended.sequence);
+      apply_capture(SnapshotId(appended.sequence));
       break;
     case LogEntry::Kind::capture_receipt:
-      apply_capture_receipt(appended.sequence, appended.bytes);
+      apply_capture_receipt(SnapshotId(appended.sequence), appended.bytes);
       break;
     case LogEntry::Kind::seal:
       split_.is_sealed = true;

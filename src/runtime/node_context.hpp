@@ -86,7 +86,7 @@ class NodeContext {
   BackgroundThread snapshot_thread_;
   BackgroundThread lock_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;
-  std::atomic<Epoch> epoch_ = 0;
+  std::atomic<Epoch> epoch_;
   BackgroundThread client_log_thread_;
   FailureReporter failure_reporter_{*this};
   std::mutex input_file_mutex_;

@@ -17,7 +17,7 @@ constexpr Duration flush_timeout = std::chrono::milliseconds(500);
 std::string format_event(const Event& event) {
   nlohmann::ordered_json line{{"unix_time_ns", event.unix_time_ns},
                               {"node_id", event.node_id},
-                              {"epoch", event.epoch},
+                              {"epoch", to_number(event.epoch)},
                               {"event", event.name},
                               {"pid", ::getpid()}};
   if (!event.detail.empty()) {

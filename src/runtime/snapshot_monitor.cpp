@@ -75,7 +75,7 @@ Time SnapshotMonitor::poll(Time now) {
     context_->get_log().write_diagnostic(warning.text);
   } else if (previous_topic == Topic::unsaved_work) {
     context_->get_log().write_diagnostic(
-        fmt::format("snapshot {} is saved, and is up to date", view->recovery.saved_snapshot));
+        fmt::format("snapshot {} is saved, and is up to date", to_number(view->recovery.saved_snapshot)));
   }
   return next_check_time_;
 }

@@ -152,9 +152,10 @@ void ShardLoader::report_replays() {
 void ShardLoader::fail_load(RunState state, std::string_view cause) {
   const RestoredSnapshot& snapshot = context_.get_view().restored_snapshot;
   partial_replica_.reset();
-  end_request_ = {.state = state,
-                  .cause = fmt::format("snapshot {} of run {} {}", snapshot.id, snapshot.run_number, cause),
-                  .may_continue = state == RunState::lost};
+  end_request_ = {
+      .state = state,
+      .cause = fmt::format("snapshot {} of run {} {}", to_number(snapshot.id), snapshot.run_number, cause),
+      .may_continue = state == RunState::lost};
 }
 
 }  // namespace lifeline::detail

@@ -87,10 +87,12 @@ void ShardSaver::append_capture(Primary& primary) {
     return;
   }
   if (context_.get_view().epoch > origin.epoch) {
-    context_.trace_branch(primary.get_config().term > origin.epoch ? "captured_in_later_term"
-                                                                   : "captured_after_snapshot_epoch");
+    context_.trace_branch(primary.get_config().term > make_term(origin.epoch)
+                              ? "captured_in_later_term"
+                              : "captured_after_snapshot_epoch");
   }
-  primary.append_entry({.kind = LogEntry::Kind::capture, .sequence = snapshot_}, Urgency::immediate);
+  primary.append_entry({.kind = LogEntry::Kind::capture, .sequence = to_number(snapshot_)},
+                       Urgency::immediate);
 }
 
 bool ShardSaver::is_saved(const Primary& primary) const {
@@ -220,7 +222,7 @@ void ShardSaver::on_receipt(const Sender& sender, const CaptureReceipt& receipt)
     context_.trace_branch("remote_capture_receipt_accepted");
   }
   primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
-                         .sequence = snapshot_,
+                         .sequence = to_number(snapshot_),
                          .bytes = SharedBytes(encode(receipt.extents))},
                         Urgency::immediate);
 }

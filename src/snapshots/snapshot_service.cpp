@@ -206,9 +206,9 @@ void SnapshotService::settle_snapshot(SnapshotId snapshot, const std::optional<s
       error ? RecoveryState{.settled_snapshot = snapshot, .failure = {.snapshot = snapshot, .cause = *error}}
             : RecoveryState{.settled_snapshot = snapshot, .saved_snapshot = snapshot});
   context_.wake_at(context_.get_time());
-  context_.get_environment().log_event(
-      error ? "snapshot_failed" : "snapshot_saved",
-      error ? fmt::format("snapshot {}: {}", snapshot, *error) : fmt::format("snapshot {}", snapshot));
+  context_.get_environment().log_event(error ? "snapshot_failed" : "snapshot_saved",
+                                       error ? fmt::format("snapshot {}: {}", to_number(snapshot), *error)
+                                             : fmt::format("snapshot {}", to_number(snapshot)));
 }
 
 }  // namespace lifeline::detail

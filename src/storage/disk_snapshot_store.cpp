@@ -223,7 +223,7 @@ class DiskSnapshotStore::Writer {
   std::string problem_fingerprint_;
   std::atomic<std::size_t> queued_section_count_ = 0;
   std::atomic<std::uint64_t> progress_count_ = 0;
-  std::atomic<SnapshotId> latest_snapshot_ = 0;
+  std::atomic<SnapshotId> latest_snapshot_;
   std::atomic<std::uint64_t> required_space_ = 0;
   std::mutex mutex_;
   std::vector<StoreCompletion> completions_;

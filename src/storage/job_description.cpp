@@ -25,7 +25,7 @@ std::string format_job_description(const JobDescription& description) {
   json["run"] = description.run_number;
   json["snapshots"] = Json::array();
   for (const SnapshotName& snapshot : description.snapshots) {
-    json["snapshots"].push_back({{"run", snapshot.run_number}, {"snapshot", snapshot.id}});
+    json["snapshots"].push_back({{"run", snapshot.run_number}, {"snapshot", to_number(snapshot.id)}});
   }
   if (const std::optional<SolutionRecord>& solutions = description.solutions) {
     json["solutions"] = {{"first_owned_run", solutions->location.first_owned_run_number},
@@ -76,7 +76,8 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
     if (json.contains("run") || json.contains("snapshots")) {
       description.run_number = json.at("run");
       for (const Json& snapshot : json.at("snapshots")) {
-        description.snapshots.push_back({.run_number = snapshot.at("run"), .id = snapshot.at("snapshot")});
+        description.snapshots.push_back({.run_number = snapshot.at("run"),
+                                         .id = SnapshotId(snapshot.at("snapshot").get<std::uint64_t>())});
       }
     }
     if (json.contains("solutions")) {

@@ -63,7 +63,7 @@ Bytes read_uncached_contents(const fs::path& path) {
 }  // namespace
 
 std::string format_log_file_name(const LogFileName& name) {
-  return fmt::format("{}{}-{}-{}", log_prefix, name.covering_snapshot, to_number(name.writer),
+  return fmt::format("{}{}-{}-{}", log_prefix, to_number(name.covering_snapshot), to_number(name.writer),
                      name.sequence_number);
 }
 
@@ -74,7 +74,9 @@ std::vector<LogFileName> list_log_files(const fs::path& run_path) {
     std::ranges::replace(numbers, '-', ' ');
     LogFileName name;
     std::uint32_t writer = 0;
-    std::istringstream(numbers) >> name.covering_snapshot >> writer >> name.sequence_number;
+    std::uint64_t snapshot = 0;
+    std::istringstream(numbers) >> snapshot >> writer >> name.sequence_number;
+    name.covering_snapshot = SnapshotId(snapshot);
     name.writer = NodeId{writer};
     if (format_log_file_name(name) == text) {
       names.push_back(name);

@@ -59,7 +59,7 @@ std::optional<ProgressReport> read_progress_file(const JobDirectory& directory) 
   const std::string text = read_shared_file(get_progress_path(directory)).value_or("");
   try {
     ProgressReport report{.run_number = parse_number<std::uint32_t>(find_member_text(text, "run_number")),
-                          .epoch = parse_number<Epoch>(find_member_text(text, "epoch")),
+                          .epoch = Epoch(parse_number<std::uint64_t>(find_member_text(text, "epoch"))),
                           .sequence = parse_number<std::uint64_t>(find_member_text(text, "sequence")),
                           .task_count = parse_number<std::uint64_t>(find_member_text(text, "task_count"))};
     const std::string incumbent = find_member_text(text, "incumbent");
@@ -75,8 +75,9 @@ std::optional<ProgressReport> read_progress_file(const JobDirectory& directory) 
 }
 
 void write_progress_file(const JobDirectory& directory, const ProgressReport& report) {
-  const std::string text = fmt::format(R"({{"run_number":{},"epoch":{},"sequence":{},"task_count":{}}})",
-                                       report.run_number, report.epoch, report.sequence, report.task_count);
+  const std::string text =
+      fmt::format(R"({{"run_number":{},"epoch":{},"sequence":{},"task_count":{}}})", report.run_number,
+                  to_number(report.epoch), report.sequence, report.task_count);
   replace_file(get_progress_path(directory), add_progress_members(text, report.progress) + '\n');
 }
 

@@ -12,7 +12,8 @@ RestartApproval parse_approval(const std::string& text, std::uint32_t run_number
   try {
     const auto json = nlohmann::json::parse(text);
     return {.run_number = run_number,
-            .snapshot = SnapshotName{.run_number = json.at("run"), .id = json.at("snapshot")},
+            .snapshot = SnapshotName{.run_number = json.at("run"),
+                                     .id = SnapshotId(json.at("snapshot").get<std::uint64_t>())},
             .log_losses = json.value("log_losses", std::set<std::string>()),
             .accepts_replay_mismatch = json.value("accepts_replay_mismatch", false)};
   } catch (const nlohmann::json::exception&) {
@@ -36,7 +37,7 @@ RestartApproval read_restart_approval(const JobDirectory& directory, std::uint32
 void write_restart_approval(const JobDirectory& directory, const RestartApproval& approval) {
   const SnapshotName snapshot = approval.snapshot.value();
   const nlohmann::json json{{"run", snapshot.run_number},
-                            {"snapshot", snapshot.id},
+                            {"snapshot", to_number(snapshot.id)},
                             {"log_losses", approval.log_losses},
                             {"accepts_replay_mismatch", approval.accepts_replay_mismatch}};
   replace_file(directory.get_run_path(approval.run_number) / approval_name, dump_json(json) + '\n',

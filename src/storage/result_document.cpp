@@ -35,7 +35,7 @@ nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& jo
   const std::uint64_t elapsed_ns = unix_time_ns - std::min(job.start_unix_time_ns, unix_time_ns);
   nlohmann::ordered_json statistics{{"elapsed_seconds", to_seconds(Duration(elapsed_ns))},
                                     {"run_count", job.run_number},
-                                    {"epoch", view.epoch}};
+                                    {"epoch", to_number(view.epoch)}};
   statistics.update(make_statistics_json(view.outcome.statistics));
   return statistics;
 }
@@ -199,7 +199,7 @@ std::optional<ResultDocument> parse_result_document(std::string text, bool verif
                               .task_count = json.at("statistics").at("task_count"),
                               .run_number = json.at("statistics").value("run_count", 0U),
                               .run_nonces = parse_run_nonces(json),
-                              .epoch = json.at("statistics").at("epoch"),
+                              .epoch = Epoch(json.at("statistics").at("epoch").get<std::uint64_t>()),
                               .solutions = parse_solutions(json)};
       }
     }

@@ -28,7 +28,8 @@ constexpr std::size_t kept_snapshot_count = 2;
 }
 
 fs::path get_solution_size_path(const JobDirectory& directory, SnapshotName snapshot) {
-  return directory.get_run_path(snapshot.run_number) / fmt::format("solution-size-{}", snapshot.id);
+  return directory.get_run_path(snapshot.run_number) /
+         fmt::format("solution-size-{}", to_number(snapshot.id));
 }
 
 /// The record matters only to a backup that is extracted over the job, so a failure fails no snapshot.
@@ -68,7 +69,7 @@ void check_partial_file(const JobDirectory& directory, const JobDescription& des
 }  // namespace
 
 std::string describe_snapshot(SnapshotName snapshot) {
-  return fmt::format("snapshot {} of run {}", snapshot.id, snapshot.run_number);
+  return fmt::format("snapshot {} of run {}", to_number(snapshot.id), snapshot.run_number);
 }
 
 fs::path SnapshotCatalog::get_snapshot_path(SnapshotName snapshot) const {
@@ -81,7 +82,9 @@ bool SnapshotCatalog::has_manifest(SnapshotName snapshot) const {
 
 std::vector<SnapshotName> SnapshotCatalog::list_snapshots(std::uint32_t run_number) const {
   std::vector<SnapshotName> snapshots;
-  for (const SnapshotId id : list_numbered_entries(directory_->get_run_path(run_number), snapshot_prefix)) {
+  for (const std::uint64_t number :
+       list_numbered_entries(directory_->get_run_path(run_number), snapshot_prefix)) {
+    const SnapshotId id(number);
     snapshots.push_back({.run_number = run_number, .id = id});
   }
   std::ranges::sort(snapshots, std::greater());
@@ -159,7 +162,8 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
     try {
       if (auto state = read_snapshot(path, candidate->run_number, description.fingerprints.problem)) {
         if (state->snapshot.id != candidate->id) {
-          throw DecodeError(fmt::format("{}: it belongs to snapshot {}", manifest_name, state->snapshot.id));
+          throw DecodeError(
+              fmt::format("{}: it belongs to snapshot {}", manifest_name, to_number(state->snapshot.id)));
         }
         // job.json is older than such a run, as in a backup, so nobody has accepted its snapshots.
         if (const std::string& program = state->search_fingerprint.program;

@@ -21,9 +21,9 @@ constexpr std::string_view suspect_prefix = "suspect-";
 
 /// `snapshot_path` is the directory of `snapshot`.
 fs::path get_extent_path(const fs::path& snapshot_path, SnapshotId snapshot, const FileExtent& extent) {
-  return extent.snapshot == snapshot
-             ? get_node_file_path(snapshot_path, extent.writer)
-             : snapshot_path / fmt::format("base-{}-{}", extent.snapshot, to_number(extent.writer));
+  return extent.snapshot == snapshot ? get_node_file_path(snapshot_path, extent.writer)
+                                     : snapshot_path / fmt::format("base-{}-{}", to_number(extent.snapshot),
+                                                                   to_number(extent.writer));
 }
 
 /// Calls `parse` and adds the file's name to a DecodeError.
@@ -39,7 +39,7 @@ void parse_file(const fs::path& path, const Parse& parse) {
 }  // namespace
 
 fs::path get_snapshot_path(const fs::path& run_path, SnapshotId snapshot) {
-  return run_path / fmt::format("{}{}", snapshot_prefix, snapshot);
+  return run_path / fmt::format("{}{}", snapshot_prefix, to_number(snapshot));
 }
 
 fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {

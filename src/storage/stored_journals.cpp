@@ -132,12 +132,13 @@ bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, S
 }
 
 fs::path get_records_path(const fs::path& run_path, SnapshotId snapshot) {
-  return run_path / fmt::format("{}{}", directory_prefix, snapshot);
+  return run_path / fmt::format("{}{}", directory_prefix, to_number(snapshot));
 }
 
 std::vector<ClientRecord> read_client_records(const fs::path& run_path, SnapshotId first_snapshot) {
   std::vector<ClientRecord> records;
-  for (const SnapshotId id : list_numbered_entries(run_path, directory_prefix)) {
+  for (const std::uint64_t number : list_numbered_entries(run_path, directory_prefix)) {
+    const SnapshotId id(number);
     if (id < first_snapshot) {
       continue;
     }
@@ -155,7 +156,7 @@ std::vector<ClientRecord> read_client_records(const fs::path& run_path, Snapshot
 
 bool has_marker(const fs::path& run_path, SnapshotId first_snapshot) {
   return std::ranges::any_of(list_numbered_entries(run_path, "marker-"),
-                             [&](SnapshotId id) { return id >= first_snapshot; });
+                             [&](std::uint64_t number) { return SnapshotId(number) >= first_snapshot; });
 }
 
 /// Returns the journals of the latest run that replayed any over `origin`.
@@ -224,7 +225,8 @@ StoredJournals read_stored_journals(const JobDirectory& directory, const JobDesc
 void delete_stored_journals(const JobDirectory& directory, std::uint32_t run_number) {
   const fs::path run_path = directory.get_run_path(run_number);
   fs::remove(run_path / replay_name);
-  for (const SnapshotId id : list_numbered_entries(run_path, directory_prefix)) {
+  for (const std::uint64_t number : list_numbered_entries(run_path, directory_prefix)) {
+    const SnapshotId id(number);
     fs::remove_all(get_records_path(run_path, id));
   }
 }

@@ -45,7 +45,7 @@ class SolutionService {
   };
 
   struct OpenedFile {
-    Epoch term = 0;  ///< Of the root shard.
+    Term term = 0;  ///< Of the root shard.
     SolutionDigest digest;
   };
 

@@ -50,7 +50,7 @@ TaskService::~TaskService() {
 void TaskService::on_view() {
   const View& view = context_.get_view();
   const ShardId own_shard = view.find_member(context_.get_self())->task_shard;
-  const Epoch own_term = own_shard == ShardId::none ? 0 : view.get_shard(own_shard).term;
+  const Term own_term = own_shard == ShardId::none ? 0 : view.get_shard(own_shard).term;
   if (own_shard != own_shard_ || own_term != own_term_ || view.has_ended()) {
     deactivate_shard();
   }
@@ -72,7 +72,7 @@ void TaskService::on_view() {
 // R36: a task that prunes by an entry can commit, although the task that stored the entry is rolled back.
 // That one must then repeat all of its work, on whichever node it runs.
 void TaskService::clear_caches_after_rollback(const View& view) {
-  std::vector<std::pair<ShardId, Epoch>> terms;
+  std::vector<std::pair<ShardId, Term>> terms;
   for (const Member& member : view.members) {
     if (member.task_shard != ShardId::none) {
       terms.emplace_back(member.task_shard, view.get_shard(member.task_shard).term);

@@ -148,9 +148,9 @@ class TaskService {
   RoundFinisher finisher_;
   Speculation speculation_;
   ShardId own_shard_ = ShardId::none;
-  Epoch own_term_ = 0;
+  Term own_term_ = 0;
   Epoch epoch_ = 0;
-  std::vector<std::pair<ShardId, Epoch>>
+  std::vector<std::pair<ShardId, Term>>
       worker_terms_;           ///< Those of all members' task shards at `epoch_`, sorted.
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   std::deque<QueuedCheckpoint> pending_checkpoints_;  ///< In the order of their collection.

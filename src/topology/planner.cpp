@@ -102,12 +102,12 @@ void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
 }
 
 /// R39: the owner stays the primary, but begins a new term as any other primary would.
-void apply_rollbacks(View& next, const std::map<ShardId, Epoch>& rollbacks, bool finishes_round) {
+void apply_rollbacks(View& next, const std::map<ShardId, Term>& rollbacks, bool finishes_round) {
   for (ShardConfig& shard : next.shards) {
     if (const auto entry = rollbacks.find(shard.id);
         (entry != rollbacks.end() && entry->second == shard.term) ||
         (finishes_round && shard.kind == ShardKind::tasks && shard.owner != NodeId::none)) {
-      shard.term = next.epoch;
+      shard.term = make_term(next.epoch);
       shard.is_first_term = false;
     }
   }
@@ -288,7 +288,7 @@ ViewDelta compute_delta(const View& view, const View& next) {
       changed.version =
           previous != nullptr && remove_usage(*previous) == remove_usage(shard) ? shard.version : next.epoch;
       if (previous == nullptr || previous->get_primary() != shard.get_primary()) {
-        changed.term = next.epoch;
+        changed.term = make_term(next.epoch);
         changed.is_first_term = previous == nullptr;
       }
     }

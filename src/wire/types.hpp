@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "lifeline/detail/bytes.hpp"
+#include "wire/ordinal.hpp"
 
 namespace lifeline::detail {
 
@@ -22,7 +23,15 @@ enum class RunId : std::uint64_t { none = 0 };
 /// A random number that identifies a process for one run, across the node ids that it holds.
 enum class ProcessNonce : std::uint64_t { none = 0 };
 
-using Epoch = std::uint64_t;
+/// The sequence number of a view in its run, from 1.
+using Epoch = Ordinal<struct EpochTag>;
+
+/// One primary's tenure of a shard. Its number is that of the epoch in which it began.
+using Term = Ordinal<struct TermTag>;
+
+constexpr Term make_term(Epoch first_epoch) {
+  return Term(to_number(first_epoch));
+}
 
 /// "HOST:PORT" of a node, or the name that the transport gave to a client's connection.
 using Address = std::string;

@@ -56,7 +56,7 @@ class ClientWaits : public ClientScenario {
 
   /// Returns how many snapshots start while one of 16 nodes becomes the chosen home of 8 MiB, beside
   /// `idle_home_count` homes of one small object.
-  SnapshotId count_snapshots_of_busy_home(std::size_t idle_home_count) {
+  std::uint64_t count_snapshots_of_busy_home(std::size_t idle_home_count) {
     const Bytes value(std::size_t{1} << 20U, 'x');
     get_settings().job.snapshot_interval = 3600s;
     get_settings().job.object_shard_count = 16;

@@ -200,7 +200,7 @@ TEST_P(KeyRules, R43ANewPrimaryRepeatsOnlyTheBlocksOfItsPartitions) {
   get_settings().workload.key_fanout = 20;
   start_closure(20s);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::key_receipt; }, 1500ms);
-  using SentBlock = std::tuple<EndpointIndex, ShardId, Epoch, std::uint64_t>;
+  using SentBlock = std::tuple<EndpointIndex, ShardId, Term, std::uint64_t>;
   const auto send_counts = std::make_shared<std::map<SentBlock, int>>();
   get_cluster().get_network().add_interceptor([send_counts](const Packet& packet) {
     for (const KeyBatch& batch : read_message<KeyData>(packet).value_or(KeyData{}).batches) {

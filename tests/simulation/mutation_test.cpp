@@ -236,7 +236,7 @@ TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
   get_faults().suspend_run(get_coordinator());
   EXPECT_THAT([this] { get_cluster().run_for(60s); },
               testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));
-  EXPECT_GT(get_view().recovery.started_snapshot, 5U);
+  EXPECT_GT(get_view().recovery.started_snapshot, 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Mutations, get_scenario_seeds());

@@ -211,7 +211,7 @@ TEST_P(SeedMembers, R214RunWithoutAnyDirectoryAnswersClients) {
   start_seed_members();
   create_counters();
   increment_counters();
-  EXPECT_EQ(get_view().recovery.started_snapshot, 0U);
+  EXPECT_EQ(get_view().recovery.started_snapshot, 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -244,7 +244,7 @@ TEST_P(SnapshotRules, R21LeaversHandOverInTimeIfTheirSnapshotIsTooSlow) {
   for (const Process* leaver : leavers) {
     EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
   }
-  EXPECT_GT(get_view().recovery.overdue_snapshot, 0U);
+  EXPECT_GT(get_view().recovery.overdue_snapshot, 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -66,7 +66,7 @@ class SpeculationRules : public Scenario {
     return has_worked;
   }
 
-  Epoch get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
+  Term get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
 
   /// Unlike the cached bound, this includes a provisional value.
   std::int64_t get_observed_value() {
@@ -93,7 +93,7 @@ TEST_P(SpeculationRules, R38ThiefWorksAtOnceAndCommitsAfterTheDelivery) {
   block_commits();
   request_work(*thief, *victim);
   EXPECT_TRUE(is_busy(*thief));
-  const Epoch term = get_term(*thief);
+  const Term term = get_term(*thief);
   const Replica& replica = *thief->get_node().get_replicas().at(get_task_shard(*thief));
   const LogIndex index = replica.get_last_index();
   EXPECT_TRUE(request_work(*second_thief, *thief));
@@ -123,7 +123,7 @@ TEST_P(SpeculationRules, R39TransferThatABackupHasNeedsNoRollback) {
       500ms);
   request_work(*thief, *victim);
   ASSERT_TRUE(is_busy(*thief));
-  const Epoch term = get_term(*thief);
+  const Term term = get_term(*thief);
   get_faults().crash_processes({victim}, CloseMode::reset);
   get_cluster().run_for(3s);
   EXPECT_EQ(get_term(*thief), term);
@@ -134,7 +134,7 @@ TEST_P(SpeculationRules, R39LostTransferRollsBackTheThiefAndItsThief) {
   block_commits();
   request_work(*thief, *victim);
   ASSERT_TRUE(start_work(*second_thief, *thief));
-  const Epoch term = get_term(*second_thief);
+  const Term term = get_term(*second_thief);
   get_faults().crash_processes({victim}, CloseMode::reset);
   wait_until([&] { return get_term(*second_thief) > term; }, 3s);
   get_cluster().run_for(5ms);
@@ -177,7 +177,7 @@ TEST_P(SpeculationRules, R11ProposalOfADroppedCheckpointCommitsWithTheNext) {
   request_work(*thief, *victim);
   record.propose(thief->get_objects(), value, {});
   request_work(*second_thief, *thief);
-  const Epoch term = get_term(*thief);
+  const Term term = get_term(*thief);
   get_faults().crash_processes({victim}, CloseMode::reset);
   wait_until([&] { return get_term(*thief) > term; }, 300ms);
   get_cluster().run_for(5ms);

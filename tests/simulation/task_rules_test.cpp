@@ -47,7 +47,7 @@ TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
   const Packet request = wait_for_packet([&primary](const Packet& packet) {
     return packet.source == primary.get_endpoint() && requests_promotion(packet);
   });
-  const Epoch term = get_config(shard).term;
+  const Term term = get_config(shard).term;
   get_faults().reclaim_processes({&primary});
   wait_until([&] { return get_config(shard).term != term; });
 

@@ -99,7 +99,7 @@ class UncommittedUpdate : public ClientScenario {
   /// Rolls the task back, but keeps its node.
   void roll_back_task() {
     const ShardId shard = get_view().find_member(process_->get_id())->task_shard;
-    const Epoch term = get_view().get_shard(shard).term;
+    const Term term = get_view().get_shard(shard).term;
     dynamic_cast<ModelWorkers&>(process_->get_workers()).request_rollback();
     wait_until([&] { return process_->get_node().get_view()->get_shard(shard).term != term; });
     begin_task();
@@ -400,7 +400,7 @@ TEST_F(UncommittedUpdateStore, RetryOfARefusedUpdateRequiresNoFurtherSnapshot) {
   store_.get_stamps().on_capture(1);
   EXPECT_EQ(run_client_call(Opcode::write, 1), CallStatus::uncommitted_update);
   EXPECT_EQ(run_client_call(Opcode::resume_calls, 1), CallStatus::ok);
-  EXPECT_EQ(store_.get_stamps().get_stamps(get_key()).value, 0U);
+  EXPECT_EQ(store_.get_stamps().get_stamps(get_key()).value, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UncommittedUpdate, get_scenario_seeds());

@@ -104,7 +104,8 @@ class ShardLogTest : public testing::Test {
   }
 
   SnapshotId save_snapshot() {
-    const SnapshotId snapshot = shard_.context.next_snapshot++;
+    const SnapshotId snapshot = shard_.context.next_snapshot;
+    ++shard_.context.next_snapshot;
     shard_.state->apply_capture(snapshot);
     shard_.snapshots[snapshot] = shard_.state->capture_state();
     return snapshot;
@@ -152,12 +153,12 @@ TEST_F(ShardLogTest, ReplyAwaitsOnlyTheSnapshotWithTheJobsLatestChangeOfItsObjec
   sum_.add(job_, 1);
   EXPECT_EQ(integer_.read(job_), 1);
   integer_.write(job_, 1);
-  EXPECT_EQ(find_snapshot_of_read(integer_), 1U);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 1);
   integer_.write(job_, 2);
-  EXPECT_EQ(find_snapshot_of_read(integer_), 2U);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 2);
   save_snapshot();
   save_snapshot();
-  EXPECT_EQ(find_snapshot_of_read(integer_), 2U);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 2);
 }
 
 TEST_F(ShardLogTest, AddAndRecordUpdateAwaitOnlyTheCreationOfTheirObject) {
@@ -165,8 +166,8 @@ TEST_F(ShardLogTest, AddAndRecordUpdateAwaitOnlyTheCreationOfTheirObject) {
   for (std::int64_t value = 1; value <= 3; ++value) {
     sum_.add(job_, value);
     record.update(job_, value, "task");
-    EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 2U);
-    EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { record.update(client, 0, "client"); }), 2U);
+    EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 2);
+    EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { record.update(client, 0, "client"); }), 2);
     const SnapshotId read_snapshot = find_snapshot_of_read(sum_);
     EXPECT_EQ(find_snapshot_of_read(record), read_snapshot);
     EXPECT_EQ(save_snapshot(), read_snapshot);
@@ -177,7 +178,7 @@ TEST_F(ShardLogTest, StampsOutliveObjectsAndTables) {
   const GlobalRef<Table<int, int>> table("table");
   EXPECT_EQ(table.get_or_insert(job_, 1, 1), 1);
   const auto find_entry = [&](SessionCaller& client) { std::ignore = table.find(client, 1); };
-  EXPECT_EQ(find_awaited_snapshot(find_entry), 2U);
+  EXPECT_EQ(find_awaited_snapshot(find_entry), 2);
   save_snapshot();
   job_.start_call(
       make_call({.address = make_address("integer")}, get_type_id<Register<std::int64_t>>(), Opcode::destroy),
@@ -185,15 +186,15 @@ TEST_F(ShardLogTest, StampsOutliveObjectsAndTables) {
   job_.start_call(make_call(make_entry_key(make_address("table"), {}), get_type_id<Table<int, int>>(),
                             Opcode::destroy_group),
                   false);
-  EXPECT_EQ(find_snapshot_of_read(integer_), 3U);
-  EXPECT_EQ(find_awaited_snapshot(find_entry), 3U);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 3);
+  EXPECT_EQ(find_awaited_snapshot(find_entry), 3);
 }
 
 TEST_F(ShardLogTest, OnlyUpdatesThatDoNotCommuteAwaitASnapshotOfTheRound) {
   shard_.context.round_snapshot = 2;
-  EXPECT_EQ(find_snapshot_of_read(integer_), 1U);
-  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 1U);
-  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { integer_.write(client, 1); }), 2U);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 1);
+  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 1);
+  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { integer_.write(client, 1); }), 2);
 }
 
 TEST_F(ShardLogTest, LargeAccumulatorIsStampedByTheAddsOfTasksAndNotByItsEncoding) {
@@ -206,9 +207,9 @@ TEST_F(ShardLogTest, LargeAccumulatorIsStampedByTheAddsOfTasksAndNotByItsEncodin
   histogram.add(client_, counts);
   histogram.add(client_, Histogram{{0, 1}});
   save_snapshot();
-  EXPECT_EQ(find_snapshot_of_read(histogram), 1U);
+  EXPECT_EQ(find_snapshot_of_read(histogram), 1);
   histogram.add(job_, Histogram{{0, 1}});
-  EXPECT_EQ(find_snapshot_of_read(histogram), 3U);
+  EXPECT_EQ(find_snapshot_of_read(histogram), 3);
 }
 
 TEST_F(ShardLogTest, ReplayHasTheAddsOfClientsAndNotThoseOfTasks) {
@@ -311,7 +312,7 @@ TEST_F(ShardLogTest, NextRunAnswersALoggedBatchAndRefusesALostOne) {
   EXPECT_EQ(client_.resolve_last_batch().results.get_view(),
             encode(OperationResult{CallStatus::ok, encode(std::int64_t{7})}));
   EXPECT_TRUE(other_client.resolve_last_batch().results.empty());
-  EXPECT_EQ(other_client.required_snapshot, 1U);
+  EXPECT_EQ(other_client.required_snapshot, 1);
   EXPECT_EQ(integer_.read(job_), 8);
 }
 
@@ -330,11 +331,11 @@ TEST_F(ShardLogTest, LearnerHasTheStampsAndTheRecordsThatAreNotDurable) {
   replace_by_learner();
   ASSERT_EQ(shard_.state->get_log().get_kept_records().size(), 1U);
   EXPECT_EQ(encode(shard_.state->get_log().get_kept_records().front()), encode(shard_.records.back()));
-  EXPECT_EQ(client_.send_request(client_.last_request).required_snapshot, 2U);
-  EXPECT_EQ(find_snapshot_of_read(integer_), 2U);
-  EXPECT_EQ(find_snapshot_of_read(sum_), 1U);
+  EXPECT_EQ(client_.send_request(client_.last_request).required_snapshot, 2);
+  EXPECT_EQ(find_snapshot_of_read(integer_), 2);
+  EXPECT_EQ(find_snapshot_of_read(sum_), 1);
   sum_.add(job_, 1);
-  EXPECT_EQ(find_snapshot_of_read(sum_), 2U);
+  EXPECT_EQ(find_snapshot_of_read(sum_), 2);
 }
 
 // Log files hold these bytes, so a change of LoggedRequest needs a new format version.

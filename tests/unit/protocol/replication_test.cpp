@@ -60,7 +60,7 @@ class NewPrimary : public RecordingMember {
   void acknowledge_log(const std::vector<NodeId>& backups = {NodeId{2}, NodeId{3}}) {
     poll_layer();
     for (const NodeId backup : backups) {
-      primary_.on_append_reply(backup, {.receipt = {.received = replica_.get_last_index()}});
+      primary_.on_append_reply(backup, {.receipt = {.received = to_number(replica_.get_last_index())}});
     }
     poll_layer();
   }
@@ -85,7 +85,7 @@ TEST_F(NewPrimary, ServesOnlyAfterItHasAdoptedTheLongestLog) {
   EXPECT_FALSE(get_primary().is_serving());
   get_primary().on_sync_reply(NodeId{3}, {.last_index = 3, .entries = {{}, {}, {}}});
   EXPECT_TRUE(get_primary().is_serving());
-  EXPECT_EQ(get_replica().get_last_index(), 3U);
+  EXPECT_EQ(get_replica().get_last_index(), 3);
 }
 
 // Node 3 replies as a backup. Two views then remove it, so that it deletes its replica, and make it a
@@ -116,7 +116,7 @@ TEST_F(NewPrimary, AppendsADuplicatePayloadOnceAndAcknowledgesItAfterTheCommit) 
   receive_first_payload();
   receive_first_payload();
   poll_layer();
-  EXPECT_EQ(get_replica().get_last_index(), 1U);
+  EXPECT_EQ(get_replica().get_last_index(), 1);
   EXPECT_TRUE(take_messages<ChannelReply>(NodeId{4}).empty());
   get_primary().release_entries();
   acknowledge_log();
@@ -134,7 +134,7 @@ TEST_F(NewPrimary, R16DeletionOfAPeerErasesTheOutboxAndBothCountsInOneEntry) {
   poll_layer();
   const ChannelState& channels = get_replica().get_channels();
   EXPECT_TRUE(channels.outboxes.empty() && channels.sent_counts.empty() && channels.received_counts.empty());
-  EXPECT_EQ(get_replica().get_last_index(), 3U);
+  EXPECT_EQ(get_replica().get_last_index(), 3);
 }
 
 TEST_F(NewPrimary, R16BufferedPayloadIsRefusedIfItsSourceIsDeletedBeforeItIsAppended) {
@@ -142,7 +142,7 @@ TEST_F(NewPrimary, R16BufferedPayloadIsRefusedIfItsSourceIsDeletedBeforeItIsAppe
   delete_peer_shard();
   start_serving();
   poll_layer();
-  EXPECT_EQ(get_replica().get_last_index(), 0U);
+  EXPECT_EQ(get_replica().get_last_index(), 0);
 }
 
 }  // namespace

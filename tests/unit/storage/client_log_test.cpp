@@ -104,7 +104,8 @@ TEST_F(ClientLogFileTest, R210FounderFindsEveryRecordThatARacingWriterMakesDurab
   DiskClientLog log = make_log(1);
   std::jthread writer([&] {
     for (std::uint64_t number = 1;
-         commit_records(log, {make_record(number, 2 + (number / 8))}) && number < 100'000; ++number) {
+         commit_records(log, {make_record(number, SnapshotId(2 + (number / 8)))}) && number < 100'000;
+         ++number) {
     }
   });
   while (log.get_durable_count() < 20) {

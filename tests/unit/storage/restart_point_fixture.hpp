@@ -42,7 +42,7 @@ class RestartPointTest : public testing::Test {
     const std::string error = use_store(run_number, [&](SnapshotStore& store) {
       for (const std::uint32_t shard : {0U, 1U}) {
         store.write_section({RunId{run_number}, id, ShardId{shard}}, NodeId{shard + 1},
-                            {SharedBytes(std::to_string(run_number) + "." + std::to_string(id))});
+                            {SharedBytes(std::to_string(run_number) + "." + std::to_string(to_number(id)))});
       }
       store.sync_sections();
     });

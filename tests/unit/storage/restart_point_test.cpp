@@ -46,7 +46,7 @@ TEST_F(RestartPointTest, FallsBackFromADamagedSnapshotAndSaysSo) {
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("snapshot 2 of run 1 is damaged (node-2")));
   fs::copy_file(get_shard_path(1, 1), path, fs::copy_options::overwrite_existing);
   const RestoredSnapshot snapshot = find_point().state.snapshot;
-  EXPECT_EQ(snapshot.id, 2U);  // The founder checks only the sizes, until a loader has found damage.
+  EXPECT_EQ(snapshot.id, 2);  // The founder checks only the sizes, until a loader has found damage.
   EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::damage);
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("belongs to another snapshot")));
   fs::remove(get_shard_path(1, 0));
