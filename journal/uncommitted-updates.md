@@ -64,6 +64,19 @@ Tasks call `update_min` without effect, and the job has no client. The figures a
 While the list and the summaries were one stored object, the third row took 14.1 to 14.3 s against 4.9 to 5.3. The last row has no single hot spot: each call adds a hidden object and a deferred
 confirmation on three replicas. Tracking only after the first client has appeared would be free, but that client would then have to wait for every running task, and after any earlier crash for the end of the round.
 
+## Starvation by single retries
+
+In one simulated seed of 1,200, a client's call waited for over 30 s. Each reply on an object that tasks update waits for a snapshot. Calls that had waited half their timeout were
+repeated one by one, so that each kept its start time. A queue that had once grown that old advanced by one call for each snapshot, and never caught up.
+
+| Option | Snapshots for 200 queued calls (simulated) |
+|---|---|
+| Single retries | 200 |
+| Passes: 64 calls after a refusal, and all of them after a pass without one. Chosen. | At most 20, which the scenario asserts |
+| Release refusals without a snapshot | Not built. A refusal shares its reply with the executed calls before it, which must wait. |
+
+The three failing seeds pass, and so do 6,000 fresh ones and 800 with kills of all nodes. A call that really conflicts still costs a pass.
+
 ## Starvation by large results
 
 An update with a large result is refused while a shard keeps 32 MiB of results, and its client polls. Busy clients freed and took that memory in one

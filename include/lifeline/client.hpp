@@ -19,10 +19,11 @@ struct ClientOptions {
   std::string job_directory{};       ///< May be empty if `seeds` and `token_file` are given.
   std::vector<std::string> seeds{};  ///< HOST:PORT of any members.
   std::string token_file{};
-  /// Operations fail with "unreachable" once no member has answered for this long.
-  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  /// Operations fail with "unreachable" once no member has answered for this long. The default outlasts a
+  /// restart that begins after the job's default recovery timeout.
+  std::chrono::milliseconds timeout = std::chrono::seconds(60);
   /// The client only reads, and accepts that a restart from a snapshot can take back what it has read. It
-  /// then never blocks an automatic restart.
+  /// then waits for no disk.
   bool is_monitor = false;
 };
 

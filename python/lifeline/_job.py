@@ -107,7 +107,7 @@ class Job:
         """Like `lifeline.run`, with the search and the search's options that the job has stored."""
         return self._run_launcher(self._files.format_options(options), progress)
 
-    def connect(self, *, timeout_s: float = 30, is_monitor: bool = False) -> Client:
+    def connect(self, *, timeout_s: float = 60, is_monitor: bool = False) -> Client:
         """Return a caller for the operations of shared objects, for use by one thread."""
         return Client(str(self.directory), timeout_s, is_monitor)
 

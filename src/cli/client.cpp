@@ -11,6 +11,7 @@
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
 #include "client/object_connection.hpp"
+#include "lifeline/client.hpp"
 #include "lifeline/detail/callers.hpp"
 #include "os/console.hpp"
 
@@ -176,7 +177,9 @@ CommandAction define_client_command(CLI::App& command) {
   command.add_flag(
       "--monitor", *is_monitor,
       "Only read, and accept that a restart from a snapshot can take back a value that was read");
-  return [job = add_job_options(command, 30s), is_monitor] { return run_client(*job, *is_monitor); };
+  return [job = add_job_options(command, ClientOptions{}.timeout), is_monitor] {
+    return run_client(*job, *is_monitor);
+  };
 }
 
 }  // namespace lifeline::detail

@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace lifeline::detail {
+namespace {
+
+/// Bounds the requests of a pass that follows a refusal, and will probably be refused again.
+constexpr std::size_t max_probe_call_count = 64;
+
+}  // namespace
 
 void UpdateRetrier::submit_call(CallPointer call) {
   if (const auto entry = queues_.find(remove_home(call->key.address)); entry != queues_.end()) {
@@ -17,18 +23,33 @@ void UpdateRetrier::on_refusal(const CallPointer& call) {
   const ObjectAddress address = remove_home(call->key.address);
   const auto [entry, is_new] = queues_.try_emplace(address);
   Queue& queue = entry->second;
-  const std::optional<WaitingCall> retry = std::exchange(queue.retry, std::nullopt);
-  if (!retry) {
-    queue.refused_calls.push_back({call, poll_time_});
-  } else if (poll_time_ - retry->start_time < timeout_) {
-    queue.refused_calls.push_front(*retry);
-  } else {
+  std::deque<WaitingCall>& retried_calls = queue.retried_calls;
+  retried_calls.erase(retried_calls.begin(), std::ranges::find(retried_calls, call, &WaitingCall::call));
+  const Time start_time = retried_calls.empty() ? poll_time_ : retried_calls.front().start_time;
+  // The home refuses the later calls of a pass only to keep their order.
+  if (!std::exchange(queue.has_refusal, true) && poll_time_ - start_time >= timeout_) {
     queue.retry_time = poll_time_;
     complete_call(*call, CallStatus::uncommitted_update);
+  } else {
+    queue.refused_calls.push_back({call, start_time});
   }
   if (is_new) {
     send_resumption(address);
   }
+}
+
+void UpdateRetrier::start_pass(const ObjectAddress& address, Queue& queue) {
+  const std::size_t waiting_count = queue.unsent_calls.size();
+  const std::size_t call_count =
+      std::exchange(queue.has_refusal, false) ? std::min(waiting_count, max_probe_call_count) : waiting_count;
+  queue.is_resuming = true;
+  queue.is_complete_pass = call_count == waiting_count;
+  for (std::size_t index = 0; index < call_count; ++index) {
+    queue.retried_calls.push_back(std::move(queue.unsent_calls.front()));
+    queue.unsent_calls.pop_front();
+    send_call_(queue.retried_calls.back().call);
+  }
+  send_resumption(address);
 }
 
 void UpdateRetrier::send_resumption(const ObjectAddress& address) {
@@ -44,14 +65,14 @@ void UpdateRetrier::on_resumption(const ObjectAddress& address, const Call& resu
   }
   Queue& queue = entry->second;
   queue.is_resuming = false;
-  const bool has_failed = resumption.status != CallStatus::ok;
-  // Calls that are sent together start a new wait if they are refused. So behind a call that has waited long,
-  // they are sent one by one, and consecutive timeouts do not add up.
-  if (queue.retry && poll_time_ - queue.retry->start_time >= timeout_ / 2) {
-    queue.retry.reset();
-    queue.retry_time = poll_time_;
+  queue.retried_calls.clear();
+  for (; !queue.refused_calls.empty(); queue.refused_calls.pop_back()) {
+    queue.unsent_calls.push_front(std::move(queue.refused_calls.back()));
   }
-  if (has_failed || queue.retry || (queue.refused_calls.empty() && queue.unsent_calls.empty())) {
+  queue.retry_time = queue.has_refusal ? queue.retry_time : poll_time_;
+  const bool has_failed = resumption.status != CallStatus::ok;
+  // A call that leaves the queue forgets its start time, so only those do that arrived during the last pass.
+  if (has_failed || queue.unsent_calls.empty() || (queue.is_complete_pass && !queue.has_refusal)) {
     for (WaitingCall& waiting : take_calls(address)) {
       has_failed ? complete_call(*waiting.call, resumption.status, resumption.result)
                  : send_call_(std::move(waiting.call));
@@ -76,13 +97,8 @@ Time UpdateRetrier::poll(Time now, Duration retry_interval) {
       wake_time = std::min(wake_time, queue.retry_time);
       continue;
     }
-    std::deque<WaitingCall>& calls = queue.refused_calls.empty() ? queue.unsent_calls : queue.refused_calls;
-    queue.retry = std::move(calls.front());
-    calls.pop_front();
     queue.retry_time = now + retry_interval;
-    queue.is_resuming = true;
-    send_call_(queue.retry->call);
-    send_resumption(address);
+    start_pass(address, queue);
   }
   return wake_time;
 }

@@ -13,9 +13,11 @@ namespace lifeline::detail {
 ///
 /// After one refusal, the home refuses all of the client's calls on that object until it executes a
 /// `resume_calls` (R221). That call follows them, so its result shows that none is in transit any more.
+/// Each reply can wait for a snapshot, so a *pass* repeats many calls at once, and ends with a
+/// `resume_calls`.
 class UpdateRetrier {
  public:
-  /// A call fails if a retry is refused `timeout` or more after its wait began.
+  /// A call fails if it is the first refused call of a pass, `timeout` or more after its wait began.
   UpdateRetrier(Duration timeout, std::function<void(CallPointer)> send_call)
       : timeout_(timeout), send_call_(std::move(send_call)) {}
 
@@ -37,14 +39,18 @@ class UpdateRetrier {
     Time start_time{};
   };
 
+  /// The calls on one object. Their order is that of the first three fields.
   struct Queue {
-    std::optional<WaitingCall> retry;  ///< In transit or completed. It precedes the others.
     std::deque<WaitingCall> refused_calls;
+    std::deque<WaitingCall> retried_calls;  ///< In transit or completed.
     std::deque<WaitingCall> unsent_calls;
     Time retry_time{};
-    bool is_resuming = true;  ///< A `resume_calls` is in transit.
+    bool has_refusal = false;       ///< In the latest pass.
+    bool is_complete_pass = false;  ///< The latest pass has sent all calls that were waiting.
+    bool is_resuming = true;        ///< A `resume_calls` is in transit.
   };
 
+  void start_pass(const ObjectAddress& address, Queue& queue);
   void send_resumption(const ObjectAddress& address);
   void on_resumption(const ObjectAddress& address, const Call& resumption);
   /// Removes the queue of `address`, and returns its waiting calls in order.

@@ -223,6 +223,24 @@ TEST_P(UncommittedUpdate, R221CallsOnTheObjectKeepTheirOrderAndOthersProceed) {
   }
 }
 
+// Each reply waits for a snapshot, so calls that were repeated singly would take one snapshot each.
+TEST_P(UncommittedUpdate, R221CallsThatHaveWaitedLongAreRepeatedTogether) {
+  run_task_update(Opcode::update_min, 3);
+  std::vector<CallPointer> calls = {start_call(0, Opcode::write, encode(100L))};
+  while (calls.size() < 200) {
+    calls.push_back(start_call(0, Opcode::fetch_add, encode(1L)));
+  }
+  get_cluster().run_for(ModelClient::update_timeout * 3 / 4);
+  commit_task();
+  const SnapshotId first_snapshot = get_view().recovery.saved_snapshot;
+  while (calls.back()->is_done == 0) {
+    run_task_update(Opcode::update_min, 1000);
+    commit_task();
+  }
+  EXPECT_EQ(wait_for_result(calls.back()), encode(298L));
+  EXPECT_LE(get_view().recovery.saved_snapshot - first_snapshot, 20U);
+}
+
 TEST_P(UncommittedUpdate, R220WriteWaitsForAnUpdateWithoutEffect) {
   for (const auto& [opcode, sign] : {std::pair(Opcode::update_min, 1L), std::pair(Opcode::update_max, -1L)}) {
     run_call(0, Opcode::write, encode(3 * sign));
