@@ -65,6 +65,19 @@ def test_kill_of_most_voters_takes_back_no_reply(cluster, gated_job):
     assert cluster.read_result()["statistics"]["run_count"] > 1
 
 
+def test_client_with_default_options_outlasts_the_default_recovery_timeout(cluster, start_client):
+    job = ObjectJob(cluster)
+    nodes = job.start_nodes(3)
+    client = start_client()
+    client.run_operation("create", "x", value=10)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    client.send_request("fetch_add", "x", value=1)
+    cluster.start_node(*job.arguments, worker_count=1)
+    assert client.read_reply(timeout_s=90).get("value") == 10
+    assert client.run_operation("read", "x") == 11
+    cluster.kill_nodes(cluster.nodes)
+
+
 def test_kill_of_all_replicas_of_a_chosen_home_takes_back_no_reply(cluster, gated_job):
     nodes = gated_job.start_job(8)
     home_id = nodes[-1].get_node_id()
