@@ -1,4 +1,4 @@
-# Tests and checkers that changed in version 0.2.0
+# Tests and checkers that were changed or replaced
 
 A fault test may be replaced only by one as strict. This is a review of every modification and deletion in `tests`, `simulator` and `tools/promises` since release 0.1.0
 (86cb869), including later changes to tests that are new. The verdicts are model-labelled, by a reviewer that wrote none of the reviewed changes. Where a change
@@ -168,32 +168,59 @@ Another model, which wrote none of them, judged the changes from e184d1a to d1d8
 | The users of `bind_home`, `create_large_records` and `set_session_cpu_weight` | The current phase index, a size parameter, and a type annotation | As strict: the earlier callers get the same values. |
 | The users of `get_single_cpu_prefix` | The pytest worker's index selects the CPU, instead of the pid. | As strict: each test's load still has one CPU. |
 
-## Tests that changed since 7f20d8b
+## Eighth review: 7f20d8b to 0cc74e2
 
-A model that wrote none of the changes reviewed them by reading, and ran nothing. The review is partial. The table lists the tests and checkers that are looser or have no successor.
+The verdicts are model-labelled, by a model that wrote none of the changes. It read the changes of existing tests and checkers, and the later changes of new ones. Where a change
+looked like a relaxation, it ran the earlier form against the new code. Times of scenarios and counts of seeds are simulated.
 
-| Test or checker | Change | Verdict |
+### Weakened, and the earlier form fails
+
+| Test | Change | Cause and verdict |
 |---|---|---|
-| `PartialPartition::insert_values` | Its 8 s limit applies to a new client, instead of the one with other traffic. | **Looser workload.** The shared client now waits up to 8 s for snapshots, by the author's measurement. The test no longer detects that delay. |
-| `test_crash_behind_a_rejecting_firewall_loses_no_update` | It requires a single run only after an added sleep of 4 s. | **Looser.** With the original timing, it accepts any run count. Both cases still check the value. |
-| `object_history.hpp` | Tasks read, instead of calling `update_min`, on the objects that clients overwrite. | **Looser workload.** These cluster histories no longer race a task's update with a client's `write`. The simulator's histories still do. |
-| Checker `client liveness` | It excuses disk activity until more than 12 snapshots are saved, instead of only during final snapshots. | **Looser.** The excuse also covers calls that need no snapshot. Non-final snapshots that never succeed do not count, so they can extend it without limit. |
-| `R13FrequentSnapshotsDoNotOutdateASlowMarker` | Deleted | **No equally strict successor.** The named one is the looser `client liveness`. Markers still exist for unlogged replies. |
-| `R88SmallJournalBesideASeedMemberIsComplete` | Deleted | **No successor.** `lifeline restart` no longer restores small updates made beside a `--seed` member. The R206 and R207 tests cover only the reporting of that loss. |
-| `R156BusyClientsStarveNoDroppedRequest` | Replaced by an R140 test on a slow log | **Not shown to be as strict.** By the author's account, the limit became 22 s after 14 s and 16 s failed. Its derivation was not read. |
-| Checker `unjustified outcome` | The setting `may_fail` permits outcomes that were always errors. | **Looser** where it is set. Its users were not read. |
-| `LivenessChecker`, replica moves | A new chosen home restarts the deadline. | **Slightly looser**, and justified: it applies only when the number of homes grows. |
-| `ObjectChecker` | A restart makes the earlier calls of tasks unanswered. An accepted loss discards the earlier history. | Stricter for clients, whose history now spans runs. As strict for tasks only if each run's history is checked before the next starts, which was not verified. |
-| `NodeWhoseSaturatedLinkGetsItEvicted...` | Its successor delays control messages by up to 2.5 s, instead of dropping them. | **Milder fault**, with the same assertions. It no longer covers a slow node that is evicted before its verdict. |
-| `LateEchoesOfNeighborsThatLackCpuTime...` | Checkpoints every 200 ms | **Changed workload**, with the same assertions. It no longer covers the default interval. |
-| `R30CrashDuringALongRejectingPartitionLosesNoQuorum` | Its case with clients now has unlogged replies. | **Narrower.** It has no case in which all replies are logged. |
-| `BusyWritersStarveNoUpdate` | The late writer exchanges messages twice per step. | **Easier workload**, but it is now an ordinary test with bounds on order and memory. It was not verified to fail without the fix. |
-| `R43ABatchOfAMember...` and the other users of `start_closure` | They set `initial_node_count`. | The same assertions, but they bypass the default wait for starting nodes. A new test covers that wait without faults. |
+| `TableSeeds` | Seeds 1 to 60, instead of 1 to 100 | **Restored.** In seed 98 a shard moves 17 times, which is a known issue, and now an expected failure. |
+| `test_crash_behind_a_rejecting_firewall_loses_no_update`, `R30CrashDuringALongRejectingPartition...` | The first accepted a restart within 3 s of a new voter. The second avoided that case with a `--seed` member. | **A regression, now an expected failure** in both. A reply to a client used to disable R30's assumption that refusing new voters have exited; the log has ended that. No update is lost. Deleting the assumption should fix it, and would delay the restart of a young job from 10 s to the recovery timeout. The case with settled voters now has clients too. |
+| `PartialPartition::insert_values` | An idle client, instead of the one with other calls | **A regression.** The busy client misses the 8 s in 4 of 8 cases; by the author's measurement, its other calls wait for snapshots. The other users of `insert_values` pass with it. |
+| `test_check_passes` | Accepted "inconclusive" | **It hid a bug.** The launcher never passed `initial_node_count` to its nodes, so a keyed search waited for 0.6 s without a join, and the joins of `check` kept it waiting. Only scenarios set that count. With the count, four nodes all have work after 36 ms instead of 630 ms, and `check` injects 3 or 4 crashes instead of none. |
+| `NodeWhoseSaturatedLinkGetsItEvicted...` | Replaced by a test with a milder fault | **Restored, with 1 s more.** The verdict at an eviction is deleted. In 1 of 3 seeds the node therefore joins again and finds itself slow after 9.8 s, while the fault still drops its reports. The verdict keeps the limit of 10 s; the view must list it within 1 s of the fault's end. |
+| Checker `client liveness` | Excused disk activity for up to 12 saved snapshots, instead of only during final ones | **Looser by design, and tightened.** A reply now waits for snapshots, so the earlier form fails in 13 more seeds of the suite. Most of those wait on a slow disk for two to five snapshots, and for up to 85 s. It now counts started snapshots, so failing ones cannot extend the excuse. |
 
-Not read:
+### Weakened, and restored
 
-- The bodies of the deleted journal tests (unit, simulation and cluster), of `test_known_lost_updates.py`, and of their successors. Only their names and the authors' reasons were compared.
-- Other new test files and `RepetitionChecker`, including the successors of the deleted tests of evicted replicas.
-- The changes in `known_issues/`, the compile-error tests, `test_value_limits.py`, `test_solvers.py`, `test_submitter_ownership.py`, and most C++ programs of the cluster tests.
-- Most unit tests of the API, keys, skeletons, solvers and parsers.
-- The simulator outside `checkers/`. By the authors' account, some random seeds now have another event order, so a fixed seed may no longer reach its original case.
+| Test | Change | Verdict |
+|---|---|---|
+| `test_node_with_a_full_queue_departs` | The node departed after 4,000 tasks, instead of 20,000 | That is at most 4 MiB for each queue of 8 MiB. It passes with 20,000. |
+| `test_proposals_to_many_records_evict_no_node` | 60 s instead of 20 s, when it became an ordinary test | It passes with 20 s, in 11 s. |
+| `test_repeated_crash_outside_of_a_task_fails_the_job` | Up to 9 crashes, instead of 4 | It passes with 4. |
+| Two tests that send SIGTERM to all nodes | Each node may exit 0, instead of 75 | The first node can leave in order. At least one must exit 75. |
+| `test_ctrl_c_suspends_the_job...` | No limit of 4 s | The notice is now 600 s, so a wait for any large part of it exceeds the timeout. A fixed delay below 60 s is left to the benchmark. |
+| `object_history.hpp` | Tasks only read the integers that clients write | Their operands are random, so after a rollback R220 rightly blocks the writes. `test_writes_race_the_updates_of_tasks_during_a_relocation` has the earlier workload without a crash. With crashes, the client campaign races `update_min` with `compare_exchange`. |
+| `ClosureOnLimitedLinks...` | None, but the links were unlimited while the nodes started | A second scenario limits them from the start. It evicts nobody, and takes 78 to 82 s; its bytes need about 30 s. |
+| Checker `avoidable loss` | Excused every run whose last view had only leavers and no job directory | That also excused a writer that left too early (R213). The directory must now have been missing before all were leaving, or its holders must have crashed. 500 seeds with `--overlaps --seed-members` pass. |
+| Checker `client liveness`, runs without the job directory | No deadline | The deadline runs again if the founder lacks the directory, since such a run answers clients (R214). |
+
+### Weakened, and open
+
+| Test | Change | Verdict |
+|---|---|---|
+| Three tests of worker processes | Lost the mark `sanitizer`, without a stated reason | No test of worker processes ran under ASan or TSan at 0cc74e2. The earlier form was not run. |
+| Seeds 83, 309, 1892 and 3072 | Expected failures | Each is a known issue, and is excused only for its own message. |
+| `test_check_accepts_finish` | Accepts "inconclusive" | Its search ends at once, so it tests only the repetition of tasks. Another test covers `finish` with a crash. |
+
+### As strict, or obsolete with their mechanism
+
+| Test | Verdict |
+|---|---|
+| `R156BusyClientsStarveNoDroppedRequest`, now R140 | The old bound was also derived from four admissions in a round. The longest wait is 19.9 s against the derived 22 s. Without the positions of dropped requests it is 41.5 s, so the test fails. |
+| `R88SmallJournalBesideASeedMember...`, `R13...Marker...`, `R116...`, `R206...` | Markers and journals are deleted. `SeedMembers.R212KillOfAllNodes...` and `test_seed_members.py` require every update without a command, which is stricter. |
+| The other tests of journals and of lost updates | Compared by name with their successors, whose cluster tests were read. Those require exact values without a command. No test repeats the journals' case of leavers on real links of 2 Mbit/s; a scenario does. |
+| `may_fail` | Two scenarios set it. Each makes the job fail, and asserts the effect. |
+| `R53LeaversOfASaturatingClosure...` | Stricter: the links are limited from the start, and the job must still run at the notice. |
+| `R55AnyOfTheReplicas...`, `R152EvictedLeavers...`, `R18PhaseDoesNotEnd...`, `start_stalled_leave`, `test_joiner_behind_a_slow_link_leaves` | The set-up now ensures the state that the test is about. The faults and assertions are the same. |
+| `SnapshotsForWaitingClients...` (calls every 15 ms, not 5 ms) | At 5 ms the checker's 4,000 calls run out, and only the lower bound fails. |
+| `LateEchoesOfNeighbors...` (checkpoints every 200 ms) | With the default interval only its control fails, in which a verdict is expected. No false verdict appears. |
+| `R250SilentNodeIsEvictedWithin40RoundTrips` (was 24) | The rule changed to 32 round trips, and the guarantees say so. The limit is still 6 s. |
+| `KeyRules` with `initial_node_count` | All pass without it too. |
+| `WritesOnLinksOf2MegabytesPerSecondAreRestored`, `R20NoOperationIsExecuted...`, `R78...`, `R79...`, `BusyWritersStarveNoUpdate` | A harder fault, or the same promise under output commit. |
+| `ObjectChecker` across runs | Stricter. Random jobs check the history at the end of each run, before a restart relaxes the calls of tasks. |
+| Checkers in a finished round; deadlines after a new home | They apply only to the new features. |
+| Tests of input-file tracking, deferred merges, hidden pointers and column guessing | Compared by name only. Their mechanisms are deleted, and such programs or inputs are now refused. |

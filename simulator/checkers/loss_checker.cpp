@@ -21,6 +21,9 @@ void LossChecker::on_view(const View& view) {
   const bool may_be_adopted = std::exchange(has_coordinator_crashed_, false);
   is_loss_excused_ =
       is_loss_excused_ || ((may_precede_crash || may_be_adopted) && depends_on_crashed_processes(view));
+  // R213: once all members are leaving, the last one with the job directory must stay.
+  const bool were_all_leaving = std::exchange(are_all_leaving_, view.are_all_leaving());
+  lacks_writer_ = view.find_directory_holder() == nullptr && (lacks_writer_ || !were_all_leaving);
 }
 
 void LossChecker::on_end(const Process& process) {
@@ -66,7 +69,7 @@ void LossChecker::check_outcome() const {
   const View& view = cluster_->get_latest_view();
   check_property(view.outcome.state == RunState::finished || view.has_final_snapshot() ||
                      view.has_unloaded_shard() || is_loss_excused_ || blocked_epoch_ ||
-                     (view.are_all_leaving() && view.find_directory_holder() == nullptr) || has_long_outage(),
+                     (view.are_all_leaving() && lacks_writer_) || has_long_outage(),
                  "avoidable loss", "the run is {} without a final snapshot{}{}",
                  view.has_ended() ? get_name(view.outcome.state) : "abandoned", view.has_ended() ? ": " : "",
                  view.outcome.text.get_view());

@@ -14,6 +14,7 @@ namespace lifeline::detail::simulator {
 ///   The latest view decides that, or the latest one of the survivors if none of them ever got a later one.
 /// - Faults followed each other for about the recovery timeout.
 /// - The run had not loaded its snapshot yet.
+/// - All members are leaving, and those with the job directory had left before, or have crashed.
 class LossChecker final : public Observer {
  public:
   LossChecker(Cluster& cluster, const FaultBudget& budget) : cluster_(&cluster), budget_(&budget) {}
@@ -41,6 +42,8 @@ class LossChecker final : public Observer {
   Time last_crash_time_ = Time::min();
   bool has_coordinator_crashed_ = false;  ///< Since the latest view.
   bool is_loss_excused_ = false;
+  bool are_all_leaving_ = false;
+  bool lacks_writer_ = false;  ///< No member has had the job directory since before all were leaving.
   /// Of a view that depends on crashed processes, while only ended processes have had the next one.
   std::optional<Epoch> blocked_epoch_;
 };

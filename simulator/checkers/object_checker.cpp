@@ -190,14 +190,14 @@ void ObjectChecker::check_client_progress() {
   }
   const Time start_time = std::max({client_calls_.front().first, budget_->get_last_fault_end_time(),
                                     cluster_->get_load_end_time(), cluster_->get_storage_return_time()});
-  // Clients wait for snapshots. Only the disk operations of the first few count, so one that hangs or is
-  // repeated without end is caught.
+  // Clients wait for snapshots. Only the disk operations of the first few attempts count, so one that hangs,
+  // or fails or is repeated without end, is caught.
   JobDirectory& directory = cluster_->get_directory();
   const auto count_recent = [start_time](const std::map<SnapshotId, Time>& times) {
     return std::ranges::count_if(times,
                                  [start_time](const auto& entry) { return entry.second > start_time; });
   };
-  if (count_recent(save_times_) <= max_snapshot_count &&
+  if (count_recent(start_times_) <= max_snapshot_count &&
       count_recent(final_start_times_) <= max_final_snapshot_count) {
     disk_wait_time_ = std::min(directory.get_busy_end_time(), cluster_->get_time());
   }
@@ -210,7 +210,7 @@ void ObjectChecker::on_view(const View& view) {
   if (view.snapshot_origin.is_final) {
     final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
   }
-  save_times_.try_emplace(view.recovery.saved_snapshot, cluster_->get_time());
+  start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);
   }

@@ -65,7 +65,7 @@ class ObjectChecker final : public Observer {
   Duration interval_{};
   std::size_t call_count_ = 0;
   std::deque<std::pair<Time, CallPointer>> client_calls_;  ///< With their start times, oldest first.
-  std::map<SnapshotId, Time> save_times_;
+  std::map<SnapshotId, Time> start_times_;
   std::map<SnapshotId, Time> final_start_times_;
   Time disk_wait_time_{};  ///< The latest time at which the disk explained the wait of a client.
 };

@@ -113,8 +113,10 @@ void Cluster::on_new_view(const ViewPointer& view) {
   } else if (load_end_time_ == never) {
     load_end_time_ = get_time();
   }
-  storage_return_time_ =
-      view->find_directory_holder() == nullptr ? never : std::min(storage_return_time_, get_time());
+  // R214: a run whose founder lacks the job directory does not wait for one.
+  const bool awaits_storage =
+      view->find_directory_holder() == nullptr && get_processes().front().get_spec().has_shared_directory;
+  storage_return_time_ = awaits_storage ? never : std::min(storage_return_time_, get_time());
   nonce_by_node_id_.resize(to_number(view->last_node_id) + 1);
   for (const Member& member : view->members) {
     nonce_by_node_id_.at(to_number(member.id)) = member.process.nonce;

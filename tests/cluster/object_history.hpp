@@ -64,8 +64,7 @@ class Recorder {
   Recorder& operator=(const Recorder&) = delete;
 
   /// Half are reads. The others are evenly one of `update_kinds`, except that on a quarter of the objects
-  /// `write` replaces `fetch_add`, and `update_min` the other kinds. A task only reads those objects, since
-  /// each `write` would wait for its commit (R220).
+  /// `write` replaces `fetch_add`, and `update_min` the other kinds.
   std::vector<Entry> draw_entries(std::size_t count, const std::vector<Entry::Kind>& update_kinds) {
     std::vector<Entry> entries(count);
     for (Entry& entry : entries) {
@@ -96,9 +95,6 @@ class Recorder {
     const std::int64_t now = get_time_ns();
     for (Entry& entry : batch.entries) {
       entry.invocation_ns = now;
-      if (lifeline::detail::is_task_context<Context> && entry.kind == Entry::Kind::update_min) {
-        entry.kind = Entry::Kind::read;
-      }
     }
     file_size_ += write_batch(batch);
     batch.futures.reserve(batch.entries.size());

@@ -38,8 +38,8 @@ def test_bound_rises_with_the_tasks_of_all_nodes(cluster):
     status = cluster.wait_for_status(lambda status: "incumbent" in status, "the solution of a dive")
     assert status["task_count"] < 2 ** (status["proven_bound"] + 6)
     cluster.signal_nodes(nodes, signal.SIGTERM)
-    for node in nodes:
-        assert node.wait_for_exit() in (0, 75)
+    # A node whose notice arrives first may leave before the job is suspended.
+    assert {node.wait_for_exit() for node in nodes} - {0} == {75}
 
 
 def test_bound_rises_beyond_what_the_queues_can_hold(cluster):
@@ -73,7 +73,7 @@ def test_node_with_a_full_queue_departs(cluster, signal_number):
     options = (16, "--state-size", 4096, "--task-us", 100, *BEST_FIRST, "--queue-memory-mib", 8)
     nodes = cluster.start_nodes(4, *options, worker_count=1)
     cluster.wait_for_stable_members(nodes)
-    cluster.wait_for_status(lambda status: status["task_count"] > 4000, "long queues")
+    cluster.wait_for_status(lambda status: status["task_count"] > 20_000, "full queues")
     cluster.remove_nodes(nodes[:1]) if signal_number == signal.SIGTERM else cluster.kill_nodes(nodes[:1])
     cluster.start_node(worker_count=4)
     assert_complete(cluster.wait_for_result(), 16)

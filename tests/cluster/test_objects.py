@@ -42,6 +42,16 @@ def test_relocation_under_load_and_crash_of_the_new_home(cluster, record_propert
     assert len(list(job.history_directory.iterdir())) > len(job.clients), "no task recorded an operation"
 
 
+def test_writes_race_the_updates_of_tasks_during_a_relocation(cluster):
+    job = ObjectJob(cluster, object_count=500)
+    job.arguments.append("--update-min")
+    nodes = job.start_nodes(5)
+    cluster.remove_nodes([start_loaded_home(job, nodes)])
+    wait_for_operations(job)
+    job.finish_load()
+    job.finish_job()
+
+
 @pytest.mark.sanitizer
 def test_home_paused_past_its_lease(cluster):
     job = ObjectJob(cluster, object_count=500)

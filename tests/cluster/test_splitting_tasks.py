@@ -53,8 +53,8 @@ def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path):
     wait_until(lambda: count_workers() >= expected_workers, "a task on every worker")
     cluster.wait_for_status(lambda status: status["oldest_task_seconds"] > 1, "the end of the splits")
     cluster.signal_nodes(nodes, signal.SIGTERM)
-    for node in nodes:
-        assert node.wait_for_exit() in (0, 75)
+    # A node whose notice arrives first may leave before the job is suspended.
+    assert {node.wait_for_exit() for node in nodes} - {0} == {75}
 
 
 def test_splits_are_exact_under_churn(cluster, log_path):

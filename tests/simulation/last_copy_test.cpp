@@ -2,6 +2,7 @@
 // silence. Most exceed the fault budget, so each asserts its outcome itself.
 #include <gmock/gmock.h>
 
+#include "../unit/known_issue.hpp"
 #include "core/check.hpp"
 #include "membership/messages.hpp"
 #include "scenario.hpp"
@@ -436,7 +437,7 @@ TEST_P(LastCopy, R30CrashDuringALongRejectingPartitionLosesNoQuorum) {
       get_cluster().run_for(100ms);
     } else {
       get_directory() = JobDirectory();
-      start_run(5, 12s);
+      start_run_with_clients(5, 12s);
       get_cluster().run_for(4s);
     }
     const ProcessList voters = get_processes(get_view().voters);
@@ -444,6 +445,14 @@ TEST_P(LastCopy, R30CrashDuringALongRejectingPartitionLosesNoQuorum) {
     get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
+}
+
+TEST_P(LastCopy, CrashDuringALongRejectingPartitionOfNewVotersLosesNoQuorum) {
+  start_run_with_clients(5, 12s);
+  const ProcessList voters = get_processes(get_view().voters);
+  get_faults().isolate_processes({voters.at(0), voters.at(1)}, 25s, {.rejects_packets = true});
+  get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
+  expect_known_issue(finish_run() != RunStatus::finished, "the refusals of new voters count as exits");
 }
 
 TEST_P(LastCopy, R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt) {

@@ -15,14 +15,14 @@ class Overload : public Scenario {
     start_run(node_count, work_time);
   }
 
-  void start_saturating_closure(std::uint64_t key_count, LinkCapacity capacity) {
+  void start_saturating_closure(std::uint64_t key_count, LinkCapacity capacity, Duration duration = 60s) {
     get_settings().workload = {.phase_task_counts = {40'000},
                                .task_duration = 1ms,
                                .key_count = key_count,
                                .key_fanout = 8,
                                .record_padding_size = 8000};
     start_nodes(16);
-    get_faults().overload_cluster({.link_capacity = capacity}, 60s);
+    get_faults().overload_cluster({.link_capacity = capacity}, duration);
   }
 
   /// For `duration`, delays each packet by `delay`, like a standing queue.
@@ -158,6 +158,15 @@ TEST_P(Overload, SaturatedLinksEvictOnlyTheSilentNode) {
 TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
   start_saturating_closure(3000, {.bytes_per_second = 0.5e6, .segments_per_second = 400});
   wait_until([&] { return get_view().has_ended(); }, 60s);
+  expect_no_eviction();
+}
+
+// The records and their replicas have about 240 MB, which take at least 30 s on these links.
+TEST_P(Overload, ClosureOnLinksThatAreLimitedFromTheStartFinishesWithoutAnEviction) {
+  const LinkCapacity capacity{.bytes_per_second = 0.5e6, .segments_per_second = 400};
+  get_settings().network.link_capacity = capacity;
+  start_saturating_closure(3000, capacity, 120s);
+  wait_until([&] { return get_view().has_ended(); }, 120s);
   expect_no_eviction();
 }
 

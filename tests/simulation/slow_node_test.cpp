@@ -80,6 +80,25 @@ TEST_P(SlowNode, NodeBehindASlowLinkIsRemoved) {
   EXPECT_EQ(count_fencings(), slow.get_history().fencing_count);
 }
 
+TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
+  start_run_with_traffic(6, 12s);
+  Process& slow = *get_non_voters().front();
+  const Time block_end_time = get_cluster().get_time() + 10s;
+  get_faults().limit_links({&slow}, 10s, 0.5e6);
+  get_faults().block_packets({.matches =
+                                  [&, id = slow.get_id()](const Packet& packet) {
+                                    return packet.lane == Lane::control && read_header(packet).sender == id &&
+                                           packet.get_type() != MessageType::ping;
+                                  }},
+                             {&slow}, 10s);
+  wait_until([&] { return slow.get_history().straggler_count > 0; }, 10s);
+  // A member can report its verdict only after the block.
+  wait_until([&] { return !get_view().stragglers.empty(); }, block_end_time + 1s - get_cluster().get_time());
+  get_cluster().run_for(8s);
+  EXPECT_EQ(slow.get_id(), NodeId::none);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(SlowNode, NodeWhoseSaturatedLinkDelaysItsPongsIsListedAndStaysAway) {
   start_run_with_traffic(6, 20s);
   Process& slow = *get_non_voters().front();
