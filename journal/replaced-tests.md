@@ -203,7 +203,7 @@ looked like a relaxation, it ran the earlier form against the new code. Times of
 | Test | Change | Verdict |
 |---|---|---|
 | Three tests of worker processes | Lost the mark `sanitizer`, without a stated reason | No test of worker processes ran under ASan or TSan at 0cc74e2. The earlier form was not run. |
-| Seeds 83, 309, 1892 and 3072 | Expected failures | Each is a known issue, and is excused only for its own message. |
+| Seed 309 with overlapping faults | An expected failure | It is excused only for its own message. Seeds 83, 1892 and 3072 were too, and must pass again. |
 | `test_check_accepts_finish` | Accepts "inconclusive" | Its search ends at once, so it tests only the repetition of tasks. Another test covers `finish` with a crash. |
 
 ### As strict, or obsolete with their mechanism

@@ -18,8 +18,6 @@ struct KnownIssue {
   std::string_view description;
 };
 
-constexpr KnownIssue starved_client{
-    "client liveness", "a client's calls on a contended object advance by one snapshot at a time"};
 constexpr KnownIssue repeated_moves{"liveness: shard", "a shard moves over 16 times among the same members"};
 
 /// The last statement of a sweep. Only the seeds of `known_issues` may fail, each by its issue.
@@ -49,7 +47,7 @@ TEST_P(RandomSeeds, PassAllChecks) {
   // A generator whose runs mostly end early would test little.
   EXPECT_GT(summary.single_run_count * 2, seed_count);
   EXPECT_TRUE(summary.branch_seed_counts.contains("coordinator_takeover"));
-  expect_only_known_failures(summary, {{1892, starved_client}, {3072, starved_client}});
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
 }
 
 INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
@@ -77,7 +75,7 @@ TEST_P(KillsOfAllNodes, TakeBackNoReply) {
       sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
                   [](std::uint64_t seed) { return run_random_simulation(seed, {.has_kills = true}); });
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("client_log_replayed"));
-  expect_only_known_failures(summary, {{83, starved_client}});
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
 }
 
 TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
