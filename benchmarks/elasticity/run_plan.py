@@ -76,7 +76,7 @@ def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argp
     end_time = start_time + run.time_limit_s
     directory = options.output_directory / run.name
     if options.machine_index in machines:
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)  # A second start resumes the job.
         (directory / "schedule").write_text(run.schedule)
         rack = options.machine_index // MACHINES_PER_RACK
         program, *arguments = run.command.format(rack=rack, bin=options.bin_directory).split()

@@ -231,6 +231,8 @@ int main(int argc, char** argv) try {
   application.add_option("--job-dir", options.client.job_directory);
   application.add_option("--seed", options.client.seeds);
   application.add_option("--token-file", options.client.token_file);
+  application.add_option_function<unsigned>(
+      "--timeout-s", [&](unsigned seconds) { options.client.timeout = std::chrono::seconds(seconds); });
   application.add_option("--objects", options.object_count);
   application.add_option("--home", options.home);
   application.add_option("--value-size", options.value_size);
