@@ -10,4 +10,4 @@ lifeline_add_layer(client
     search_status.cpp
     snapshot_health.cpp
     status_format.cpp
-  DEPENDS lifeline_storage)
+  DEPENDS lifeline_program lifeline_storage)

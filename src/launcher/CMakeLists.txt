@@ -16,5 +16,6 @@ lifeline_add_layer(launcher
     rollback_check.cpp
     search_check.cpp
     sequential_canceller.cpp
+    sequential_solutions.cpp
     thread_binding.cpp
   DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

@@ -15,6 +15,7 @@
 #include "launcher/rollback_check.hpp"
 #include "launcher/search_check.hpp"
 #include "launcher/sequential_canceller.hpp"
+#include "launcher/sequential_solutions.hpp"
 #include "lifeline/detail/program.hpp"
 #include "object_store/type_registry.hpp"
 #include "os/console.hpp"

@@ -7,11 +7,14 @@ lifeline_add_layer(os
     descendants.cpp
     elf_file.cpp
     event_loop.cpp
+    failure_description.cpp
+    file_system.cpp
     files.cpp
     heap_blocks.cpp
     math_fingerprint.cpp
     memory.cpp
-    nfs.cpp
+    parallel_loop.cpp
+    platform.cpp
     process_setup.cpp
     program_fingerprint.cpp
     reclaim_delay.cpp

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "os/system.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -12,9 +13,7 @@ BackgroundThread::~BackgroundThread() {
     is_stopping_ = true;
   }
   has_changed_.notify_all();
-  if (thread_.joinable()) {
-    thread_.join();
-  }
+  thread_.reset();
 }
 
 bool BackgroundThread::post_operation(std::function<void()> operation) {
@@ -24,8 +23,8 @@ bool BackgroundThread::post_operation(std::function<void()> operation) {
       return false;
     }
     operations_.push_back(std::move(operation));
-    if (!thread_.joinable()) {
-      thread_ = std::thread([this] { run_operations(); });
+    if (!thread_) {
+      thread_.emplace([this] { run_operations(); });
     }
   }
   has_changed_.notify_all();
@@ -34,14 +33,16 @@ bool BackgroundThread::post_operation(std::function<void()> operation) {
 
 bool BackgroundThread::wait_until_idle(Duration timeout) {
   std::unique_lock lock(mutex_);
-  return has_changed_.wait_for(lock, timeout, [this] { return operations_.empty(); });
+  return get_platform().wait_until(has_changed_, lock, get_monotonic_time() + timeout,
+                                   [this] { return operations_.empty(); });
 }
 
 void BackgroundThread::run_operations() {
   mark_runtime_thread();
   std::unique_lock lock(mutex_);
   while (true) {
-    has_changed_.wait(lock, [this] { return is_stopping_ || !operations_.empty(); });
+    get_platform().wait_until(has_changed_, lock, never,
+                              [this] { return is_stopping_ || !operations_.empty(); });
     if (is_stopping_) {
       return;
     }

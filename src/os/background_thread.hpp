@@ -4,9 +4,9 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <thread>
+#include <optional>
 
-#include "wire/types.hpp"
+#include "os/platform.hpp"
 
 namespace lifeline::detail {
 
@@ -32,7 +32,7 @@ class BackgroundThread {
   std::condition_variable has_changed_;
   std::deque<std::function<void()>> operations_;  ///< The first is running.
   bool is_stopping_ = false;
-  std::thread thread_;
+  std::optional<JoiningThread> thread_;
 };
 
 }  // namespace lifeline::detail

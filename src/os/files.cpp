@@ -11,15 +11,13 @@
 #include <array>
 #include <cerrno>
 #include <charconv>
-#include <cstdio>
 #include <system_error>
-#include <thread>
 #include <utility>
 
 #include "os/backoff.hpp"
-#include "os/nfs.hpp"
+#include "os/file_system.hpp"
+#include "os/platform.hpp"
 #include "os/system.hpp"
-#include "wire/forked_descriptors.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -45,17 +43,52 @@ auto retry_stale_operation(const Operation& operation) {
         throw;
       }
     }
-    std::this_thread::sleep_for(backoff.take_delay());
+    get_platform().sleep_for(backoff.take_delay());
   }
+}
+
+int open_directory(const std::filesystem::path& directory) {
+  return get_file_system().open_file(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC, 0);
 }
 
 /// An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
 void revalidate_directory(const std::filesystem::path& directory) {
-  if (const int number = open_without_delegation(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-      number >= 0) {
-    ::close(number);
+  if (const int number = open_directory(directory); number >= 0) {
+    get_file_system().close_file(number);
   } else if (errno != ENOENT && errno != ENOTDIR && errno != EACCES) {
     throw_file_error("open", directory);
+  }
+}
+
+/// The first delay is the usual tick of Linux. The last attempt is after 2.3 s, for a server that stores
+/// seconds.
+void advance_change_time(int descriptor) {
+  constexpr unsigned max_attempt_count = 14;
+  FileSystem& file_system = get_file_system();
+  const auto change_time = file_system.read_server_change_time(descriptor);
+  Backoff backoff(std::chrono::milliseconds(4), std::chrono::seconds(1));
+  for (unsigned attempt_count = 0; change_time && attempt_count < max_attempt_count; ++attempt_count) {
+    get_platform().sleep_for(backoff.take_delay());
+    if (file_system.touch_file(descriptor) != 0 ||
+        file_system.read_server_change_time(descriptor) != change_time) {
+      return;
+    }
+  }
+}
+
+/// Returns once each machine that opens or changes `directory` later sees its current names. An NFS 3 client
+/// keeps its cached names while the directory's ctime is unchanged, so it would miss the second of two
+/// changes in one tick of the server's clock. Does nothing if this user cannot change `directory`.
+void publish_directory_changes(const std::filesystem::path& directory) {
+  FileSystem& file_system = get_file_system();
+  if (!file_system.is_on_nfs(directory)) {
+    return;
+  }
+  if (const int number = open_directory(directory / "."); number >= 0) {
+    advance_change_time(number);
+    // This machine's listing, which its own change of the ctime leaves valid.
+    file_system.drop_cached_pages(number);
+    file_system.close_file(number);
   }
 }
 
@@ -66,43 +99,43 @@ TemporaryFile::TemporaryFile(const std::filesystem::path& target, std::string_vi
             fmt::format("{}{}.{:016x}", prefix, target.filename().string(), generate_random_number())) {}
 
 TemporaryFile::~TemporaryFile() {
-  ::unlink(path_.c_str());
+  get_file_system().remove_file(path_);
 }
 
 void TemporaryFile::write_contents(std::string_view contents, WriteOptions options) const {
   const FileDescriptor file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
   // NFS reports a full disk or quota only when it flushes, which it does on each close().
   if (!write_fully(file.get_number(), contents) ||
-      (options.is_durable ? ::fsync(file.get_number())
-                          : ::close(::fcntl(file.get_number(), F_DUPFD_CLOEXEC, 0))) != 0) {
+      get_file_system().flush_file(file.get_number(),
+                                   options.is_durable ? FlushMode::all : FlushMode::close_to_open) != 0) {
     throw_file_error("write", path_);
   }
 }
 
 void TemporaryFile::rename_to(const std::filesystem::path& target) const {
   // On NFS, a retransmitted rename() reports ENOENT although the first request succeeded.
-  if (::rename(path_.c_str(), target.c_str()) != 0 &&
-      (errno != ENOENT || ::access(target.c_str(), F_OK) != 0)) {
+  if (get_file_system().rename_file(path_, target) != 0 &&
+      (errno != ENOENT || get_file_system().check_access(target, F_OK) != 0)) {
     throw_file_error("replace", target);
   }
   publish_directory_changes(target.parent_path());
 }
 
 FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
-    : path_(path), number_(open_without_delegation(path, flags | O_CLOEXEC, mode)) {
+    : path_(path), number_(get_file_system().open_file(path, flags | O_CLOEXEC, mode)) {
   if (number_ < 0) {
     throw_file_error("open", path);
   }
 }
 
 FileDescriptor::~FileDescriptor() {
-  ::close(number_);
+  get_file_system().close_file(number_);
 }
 
 void FileDescriptor::read_range(std::uint64_t offset, std::string& buffer) const {
   for (std::size_t index = 0; index < buffer.size();) {
     const ssize_t size =
-        ::pread(number_, buffer.data() + index, buffer.size() - index, static_cast<off_t>(offset + index));
+        get_file_system().read_bytes(number_, std::span(buffer).subspan(index), offset + index);
     if (size > 0) {
       index += static_cast<std::size_t>(size);
     } else if (size == 0) {
@@ -126,8 +159,7 @@ void FileDescriptor::write_parts(std::uint64_t offset, std::span<const std::stri
       // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): pwritev only reads.
       vectors.push_back({.iov_base = const_cast<char*>(part.data()), .iov_len = part.size()});
     }
-    const ssize_t size =
-        ::pwritev(number_, vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset));
+    const ssize_t size = get_file_system().write_parts(number_, vectors, offset);
     if (size < 0 && errno != EINTR) {
       throw_file_error("write", path_);
     }
@@ -139,41 +171,40 @@ void FileDescriptor::write_parts(std::uint64_t offset, std::span<const std::stri
   }
 }
 
-std::uint64_t FileDescriptor::read_size() const {
+struct stat FileDescriptor::read_status() const {
   struct stat status{};
-  if (::fstat(number_, &status) != 0) {
+  if (get_file_system().read_descriptor_status(number_, status) != 0) {
     throw_file_error("read", path_);
   }
-  return static_cast<std::uint64_t>(status.st_size);
+  return status;
 }
 
 void FileDescriptor::set_size(std::uint64_t size) const {
-  if (::ftruncate(number_, static_cast<off_t>(size)) != 0) {
+  if (get_file_system().set_size(number_, size) != 0) {
     throw_file_error("truncate", path_);
   }
 }
 
 void FileDescriptor::sync_data() const {
-  if (::fdatasync(number_) != 0) {
+  if (get_file_system().flush_file(number_, FlushMode::data) != 0) {
     throw_file_error("write", path_);
   }
 }
 
 void FileDescriptor::drop_cached_pages() const {
-  drop_nfs_pages(number_);
+  get_file_system().drop_cached_pages(number_);
 }
 
 /// The lock test of NFS 3 reports only write locks, so each holder takes one on a random byte.
 void FileDescriptor::acquire_shared_lock() const {
-  close_in_forked_children(number_);
   const auto offset = static_cast<off_t>(generate_random_number() % INT32_MAX);
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
-  ::fcntl(number_, F_OFD_SETLK, &lock);
+  get_file_system().control_lock(number_, F_OFD_SETLK, lock);
 }
 
 bool FileDescriptor::is_locked_elsewhere() const {
   struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-  if (::fcntl(number_, F_OFD_GETLK, &lock) == 0) {
+  if (get_file_system().control_lock(number_, F_OFD_GETLK, lock) == 0) {
     return lock.l_type == F_WRLCK;
   }
   if (errno != ENOLCK && errno != ENOSYS && errno != EOPNOTSUPP && errno != EINVAL) {
@@ -184,7 +215,7 @@ bool FileDescriptor::is_locked_elsewhere() const {
 
 bool write_fully(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
-    const ssize_t size = ::write(descriptor, bytes.data(), bytes.size());
+    const ssize_t size = get_file_system().write_bytes(descriptor, bytes);
     if (size >= 0) {
       bytes.remove_prefix(static_cast<std::size_t>(size));
     } else if (errno == EAGAIN) {  // Another process can make an inherited pipe or terminal non-blocking.
@@ -202,7 +233,7 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   std::string contents;
   contents.reserve(std::min<std::size_t>(file.read_size(), max_size));
   std::array<char, 16384> buffer{};
-  while (const ssize_t size = ::read(file.get_number(), buffer.data(), buffer.size())) {
+  while (const ssize_t size = get_file_system().read_bytes(file.get_number(), buffer, std::nullopt)) {
     if (size < 0 && errno != EINTR) {
       throw_file_error("read", path);
     }
@@ -237,33 +268,51 @@ std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
 bool has_shared_file(const std::filesystem::path& path) {
   return retry_stale_operation([&] {
     revalidate_directory(path.parent_path());
-    return std::filesystem::exists(path);
+    return read_file_status(path).has_value();
   });
 }
 
+std::optional<struct stat> read_file_status(const std::filesystem::path& path) {
+  struct stat status{};
+  if (get_file_system().read_path_status(path, status) == 0) {
+    return status;
+  }
+  if (errno != ENOENT && errno != ENOTDIR) {
+    throw_file_error("find", path);
+  }
+  return std::nullopt;
+}
+
+struct stat read_required_status(const std::filesystem::path& path) {
+  struct stat status{};
+  if (get_file_system().read_path_status(path, status) != 0) {
+    throw_file_error("read the status of", path);
+  }
+  return status;
+}
+
+std::optional<struct stat> try_read_status(const std::filesystem::path& path) {
+  struct stat status{};
+  return get_file_system().read_path_status(path, status) == 0 ? std::optional(status) : std::nullopt;
+}
+
+bool are_same_file(const std::filesystem::path& first_path, const std::filesystem::path& second_path) {
+  const std::optional<struct stat> first = try_read_status(first_path);
+  const std::optional<struct stat> second = try_read_status(second_path);
+  return first && second && first->st_dev == second->st_dev && first->st_ino == second->st_ino;
+}
+
 std::uint64_t read_inode_number(const std::filesystem::path& path) {
-  return retry_stale_operation([&]() -> std::uint64_t {
-    struct stat status{};
-    if (::stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) {
-      throw_file_error("find", path);
-    }
-    return status.st_ino;
-  });
+  const std::optional<struct stat> status = retry_stale_operation([&] { return read_file_status(path); });
+  return status ? status->st_ino : 0;
 }
 
 std::vector<std::string> list_directory(const std::filesystem::path& directory) {
   return retry_stale_operation([&] {
     std::vector<std::string> names;
-    std::error_code error;
-    std::filesystem::directory_iterator entry(directory, error);
-    if (error.value() == ENOENT || error.value() == ENOTDIR) {
-      return names;
-    }
-    for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error) {
-      throw_file_error("list", directory, error.value());
+    if (get_file_system().list_names(directory, names) != 0 &&
+        (!names.empty() || (errno != ENOENT && errno != ENOTDIR))) {
+      throw_file_error("list", directory);
     }
     return names;
   });
@@ -296,7 +345,7 @@ void check_write_access(const std::filesystem::path& directory) {
 }
 
 bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode) {
-  if (::mkdir(path.c_str(), mode) == 0) {
+  if (get_file_system().create_directory(path, mode) == 0) {
     publish_directory_changes(path.parent_path());
     return true;
   }
@@ -307,14 +356,34 @@ bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode
 }
 
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
-  if (::rename(source.c_str(), target.c_str()) != 0) {
+  if (get_file_system().rename_file(source, target) != 0) {
     throw_file_error("rename", source);
   }
   publish_directory_changes(source.parent_path());
 }
 
+void remove_file(const std::filesystem::path& path) {
+  if (get_file_system().remove_file(path) != 0 && errno != ENOENT && errno != ENOTDIR) {
+    throw_file_error("remove", path);
+  }
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+void discard_files(const std::filesystem::path& path) {
+  FileSystem& file_system = get_file_system();
+  if (file_system.remove_file(path) == 0 || (errno != ENOTEMPTY && errno != EEXIST)) {
+    return;
+  }
+  std::vector<std::string> names;
+  file_system.list_names(path, names);
+  for (const std::string& name : names) {
+    discard_files(path / name);
+  }
+  file_system.remove_file(path);
+}
+
 void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target) {
-  if (::link(source.c_str(), target.c_str()) != 0 && errno != EEXIST) {
+  if (get_file_system().link_file(source, target) != 0 && errno != EEXIST) {
     throw_file_error("link", source);
   }
 }
@@ -328,7 +397,7 @@ void replace_file(const std::filesystem::path& path, std::string_view contents, 
 bool replace_with_link(const std::filesystem::path& path, const std::filesystem::path& source) {
   const TemporaryFile file(path);
   // The name is unique, so EEXIST comes from a retransmitted request of this call.
-  if (::link(source.c_str(), file.get_path().c_str()) != 0 && errno != EEXIST) {
+  if (get_file_system().link_file(source, file.get_path()) != 0 && errno != EEXIST) {
     if (errno == ENOENT) {
       return false;
     }
@@ -346,13 +415,13 @@ bool create_file_exclusively(const std::filesystem::path& path, std::string_view
 }
 
 bool TemporaryFile::link_to(const std::filesystem::path& target) const {
-  const bool is_linked = ::link(path_.c_str(), target.c_str()) == 0;
+  const bool is_linked = get_file_system().link_file(path_, target) == 0;
   if (!is_linked && errno != EEXIST) {
     throw_file_error("create", target);
   }
   publish_directory_changes(target.parent_path());
   // On NFS, a retransmitted link() reports EEXIST although the first request succeeded.
-  return is_linked || std::filesystem::hard_link_count(path_) == 2;
+  return is_linked || read_required_status(path_).st_nlink == 2;
 }
 
 LivenessFile::LivenessFile(std::filesystem::path path) : path_(std::move(path)) {
@@ -362,7 +431,7 @@ LivenessFile::LivenessFile(std::filesystem::path path) : path_(std::move(path)) 
 }
 
 LivenessFile::~LivenessFile() {
-  ::unlink(path_.c_str());
+  get_file_system().remove_file(path_);
 }
 
 bool LivenessFile::is_abandoned(const std::filesystem::path& path) {
@@ -394,7 +463,7 @@ TemporaryDirectory::~TemporaryDirectory() {
 
 void sync_path(const std::filesystem::path& path) {
   const FileDescriptor file(path, O_RDONLY);
-  if (::fsync(file.get_number()) != 0 && errno != EINVAL) {
+  if (get_file_system().flush_file(file.get_number(), FlushMode::all) != 0 && errno != EINVAL) {
     throw_file_error("sync", path);
   }
   publish_directory_changes(path);

@@ -3,6 +3,7 @@
 // list_directory show that on every machine.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -33,7 +34,8 @@ class FileDescriptor {
   void write_range(std::uint64_t offset, std::string_view bytes) const;
   /// Writes the concatenation of `parts` in as few system calls as possible.
   void write_parts(std::uint64_t offset, std::span<const std::string_view> parts) const;
-  [[nodiscard]] std::uint64_t read_size() const;
+  [[nodiscard]] struct stat read_status() const;
+  [[nodiscard]] std::uint64_t read_size() const { return read_status().st_size; }
   void set_size(std::uint64_t size) const;
   void sync_data() const;
   /// Must precede the reads of a file to which several machines write. Does nothing outside NFS.
@@ -61,6 +63,16 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size = 
 /// Whether `error` may come from a file that this or another machine has removed. That is a reason to look
 /// again, and no proof of absence.
 bool is_missing_file_error(const std::system_error& error);
+
+// An NFS client answers the next four from its cache.
+
+/// Returns nothing if `path` is absent.
+std::optional<struct stat> read_file_status(const std::filesystem::path& path);
+struct stat read_required_status(const std::filesystem::path& path);
+/// Returns nothing after any error.
+std::optional<struct stat> try_read_status(const std::filesystem::path& path);
+/// Returns false after any error.
+bool are_same_file(const std::filesystem::path& first_path, const std::filesystem::path& second_path);
 
 // The functions that report absence do so only after ENOENT. They repeat an operation after ESTALE.
 
@@ -95,6 +107,12 @@ void check_write_access(const std::filesystem::path& directory);
 bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode = 0755);
 
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
+
+/// Does nothing if `path` is absent.
+void remove_file(const std::filesystem::path& path);
+
+/// Removes a file, or a directory with its contents, as far as that succeeds. Reports no error.
+void discard_files(const std::filesystem::path& path);
 
 /// Makes `target` a hard link to `source`, unless `target` exists.
 void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target);

@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "os/files.hpp"
+#include "os/platform.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -44,11 +45,11 @@ void set_time_slice(std::uint64_t duration_ns) {
 }  // namespace
 
 Time get_monotonic_time() {
-  return std::chrono::steady_clock::now().time_since_epoch();
+  return get_platform().get_monotonic_time();
 }
 
 std::uint64_t get_unix_time_ns() {
-  return static_cast<std::uint64_t>(Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+  return get_platform().get_unix_time_ns();
 }
 
 Duration get_thread_cpu_time() {
@@ -66,9 +67,7 @@ std::uint64_t get_peak_resident_bytes() {
 }
 
 std::uint64_t generate_random_number() {
-  std::uint64_t number = 0;
-  check_system_call(::getentropy(&number, sizeof(number)) == 0, "getentropy");
-  return number;
+  return get_platform().generate_random_number();
 }
 
 std::uint64_t generate_nonce() {

@@ -9,7 +9,6 @@ lifeline_add_layer(program
     local_keys.cpp
     mapped_files.cpp
     merge_duration.cpp
-    parallel_loop.cpp
     repeating_program.cpp
     result_encoding.cpp
     sequential.cpp

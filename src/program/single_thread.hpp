@@ -1,12 +1,9 @@
 // What a process that serves a search for its node needs from the compiled parts of the public headers.
 #pragma once
 
-namespace lifeline::detail {
+#include "os/thread_limit.hpp"
 
-/// While it is true, run_parallel_loop() and run_in_background() use only the calling thread. For a process
-/// that runs a search which is not thread-safe.
-void set_single_threaded(bool value);
-bool is_single_threaded();
+namespace lifeline::detail {
 
 /// Whether a call of `make_search` has been found to change no static variable.
 bool has_excluded_static_writes();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/timeline_sampler.hpp"
 #include "os/background_thread.hpp"
 #include "runtime/node_log.hpp"
 #include "storage/timeline_file.hpp"

@@ -5,6 +5,7 @@ lifeline_add_layer(storage
     disk_shard_reader.cpp
     disk_snapshot_store.cpp
     failure_file.cpp
+    format_upgrade.cpp
     invocation_json.cpp
     job_description.cpp
     job_directory.cpp
@@ -35,4 +36,4 @@ lifeline_add_layer(storage
     statistics_json.cpp
     stored_journals.cpp
     timeline_file.cpp
-  DEPENDS lifeline_node lifeline_os lifeline_transport lifeline_workers external_xxhash)
+  DEPENDS lifeline_balancer lifeline_os lifeline_snapshots lifeline_transport external_xxhash)

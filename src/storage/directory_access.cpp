@@ -16,14 +16,6 @@ namespace {
 constexpr mode_t shared_write_mode = S_IWGRP | S_IWOTH;
 constexpr uid_t root_user_id = 0;
 
-struct stat read_status(const std::filesystem::path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot read the status of " + path.string());
-  }
-  return status;
-}
-
 bool can_others_replace_files(const struct stat& status) {
   return (status.st_mode & shared_write_mode) != 0 && (status.st_mode & S_ISVTX) == 0;
 }
@@ -32,13 +24,13 @@ bool can_others_replace_files(const struct stat& status) {
 uid_t find_own_user_id(const std::filesystem::path& directory) {
   const TemporaryFile file(directory / "owner");
   file.write_contents("", {});
-  return read_status(file.get_path()).st_uid;
+  return read_required_status(file.get_path()).st_uid;
 }
 
 }  // namespace
 
 void check_directory_owner(const std::filesystem::path& path) {
-  const struct stat status = read_status(path);
+  const struct stat status = read_required_status(path);
   const bool is_safe_root_directory = status.st_uid == root_user_id && !can_others_replace_files(status);
   if (::geteuid() == root_user_id || status.st_uid == ::geteuid() || is_safe_root_directory ||
       ::access(path.c_str(), W_OK) != 0 || status.st_uid == find_own_user_id(path)) {
@@ -52,10 +44,10 @@ void check_directory_owner(const std::filesystem::path& path) {
 
 void restrict_write_access(const std::filesystem::path& path) {
   // A mount that ignores modes also decides alone who has access.
-  if (const struct stat status = read_status(path);
+  if (const struct stat status = read_required_status(path);
       can_others_replace_files(status) &&
       ::chmod(path.c_str(), status.st_mode & ALLPERMS & ~shared_write_mode) == 0 &&
-      !can_others_replace_files(read_status(path))) {
+      !can_others_replace_files(read_required_status(path))) {
     print_diagnostic(
         fmt::format("only the owner may change a job, so others can no longer write to {}", path.string()));
   }

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <thread>
 
 #include "os/backoff.hpp"
 #include "os/signals.hpp"
@@ -79,7 +78,7 @@ class DiskClientLog::Writer {
         }
       }
       fence_.close_file();
-      std::this_thread::sleep_for(backoff.take_delay());
+      get_platform().sleep_for(backoff.take_delay());
     }
     return false;
   }
@@ -110,8 +109,7 @@ class DiskClientLog::Writer {
       file_ = std::move(file);
       name_ = name;
     } catch (const std::system_error&) {
-      std::error_code ignored;
-      std::filesystem::remove(run_path_ / format_log_file_name(name), ignored);
+      discard_files(run_path_ / format_log_file_name(name));
       throw;
     }
   }

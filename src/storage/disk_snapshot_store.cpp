@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <mutex>
 #include <system_error>
 
 #include "lifeline/detail/codec.hpp"
+#include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/quantities.hpp"
 #include "os/signals.hpp"
@@ -169,8 +169,7 @@ class DiskSnapshotStore::Writer {
     error_ = capture_error(operation);
     if (error_ && (file_ || size_ > 0)) {  // Otherwise the file is not this writer's.
       file_.reset();
-      std::error_code ignored;
-      std::filesystem::resize_file(path_, completed_size_, ignored);
+      capture_error([this] { FileDescriptor(path_, O_WRONLY).set_size(completed_size_); });
     }
   }
 
@@ -189,7 +188,7 @@ class DiskSnapshotStore::Writer {
   }
 
   void sync_file() {
-    check_result(file_ && ::fsync(file_->get_number()) == 0);
+    check_result(file_ && get_file_system().flush_file(file_->get_number(), FlushMode::all) == 0);
     synced_size_ = size_;
     ++progress_count_;
   }

@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "os/failure_description.hpp"
 #include "storage/job_directory.hpp"
-#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 

@@ -9,6 +9,7 @@
 #include <array>
 #include <charconv>
 
+#include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/json_text.hpp"
 #include "os/system.hpp"
@@ -110,7 +111,7 @@ std::string format_record(const Record& record) {
 void overwrite_record(const std::filesystem::path& path, std::string text) {
   try {
     const FileDescriptor file(path, O_WRONLY);
-    if (std::filesystem::hard_link_count(path) > 1) {
+    if (read_required_status(path).st_nlink > 1) {
       return;
     }
     // The file grows by blanks first, so a failure leaves the old record intact.
@@ -152,9 +153,13 @@ std::string generate_token() {
 }
 
 bool is_private_file(const std::filesystem::path& path) {
-  struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
-         (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
+  const std::optional<struct stat> status = try_read_status(path);
+  return status && status->st_uid == ::geteuid() && (status->st_mode & (S_IRWXG | S_IRWXO)) == 0;
+}
+
+bool is_existing_directory(const std::filesystem::path& path) {
+  const std::optional<struct stat> status = read_file_status(path);
+  return status && S_ISDIR(status->st_mode);
 }
 
 /// Whether `code` says that a path is unsuitable, and not that its file system has failed or is full.
@@ -179,9 +184,7 @@ std::optional<ResultDocument> parse_own_result(std::string text,
 /// Links result.json to the first name that is free or refers to it. It may be another job's only copy.
 void keep_replaced_result(const std::filesystem::path& directory) {
   std::filesystem::path path = directory / replaced_result_name;
-  std::error_code error;
-  for (unsigned number = 2;
-       has_shared_file(path) && !std::filesystem::equivalent(directory / result_name, path, error);
+  for (unsigned number = 2; has_shared_file(path) && !are_same_file(directory / result_name, path);
        ++number) {
     path = directory / fmt::format("{}.{}", replaced_result_name, number);
   }
@@ -313,7 +316,7 @@ void JobDirectory::create_directory() const {
   try {
     const std::filesystem::path path = path_.has_filename() ? path_ : path_.parent_path();
     std::filesystem::create_directories(path.parent_path());
-    if (!create_directory_exclusively(path, 0700) && !std::filesystem::is_directory(path)) {
+    if (!create_directory_exclusively(path, 0700) && !is_existing_directory(path)) {
       throw std::system_error(ENOTDIR, std::generic_category());
     }
   } catch (const std::system_error& error) {
@@ -327,7 +330,7 @@ void JobDirectory::create_directory() const {
 }
 
 bool JobDirectory::has_other_owner() const {
-  return ::access((path_ / token_name).c_str(), R_OK) != 0 && errno == EACCES;
+  return get_file_system().check_access(path_ / token_name, R_OK) != 0 && errno == EACCES;
 }
 
 void JobDirectory::check_ownership() const {
@@ -482,7 +485,7 @@ bool JobDirectory::claim_run(std::uint32_t run_number) const {
       std::from_chars(name.data() + pending_prefix.size(), name.data() + name.size(), writer_run_number);
     }
     if (writer_run_number < run_number) {
-      std::filesystem::remove(path_ / name);
+      remove_file(path_ / name);
     }
   }
   return true;
@@ -509,7 +512,7 @@ std::vector<std::uint64_t> JobDirectory::list_run_nonces(std::uint32_t run_numbe
 
 void JobDirectory::delete_run_nonces(std::uint32_t run_number) const {
   for (const std::uint64_t nonce : list_run_nonces(run_number)) {
-    std::filesystem::remove(get_nonce_path(run_number, nonce));
+    remove_file(get_nonce_path(run_number, nonce));
   }
 }
 
@@ -539,7 +542,7 @@ void JobDirectory::sync_job(const std::string& problem_fingerprint) const {
     sync_path(path);
   }
   // The job directory's own name. Its parent need not be readable.
-  if (::access((path_ / "..").c_str(), R_OK) == 0) {
+  if (get_file_system().check_access(path_ / "..", R_OK) == 0) {
     sync_path(path_ / "..");
   }
 }
@@ -631,8 +634,8 @@ ResultDocument JobDirectory::write_result(
     ResultDocument document, const std::function<std::optional<ResultDocument>()>& read_own_result) const {
   const auto read_existing = [&] {
     // The size comes first: a file that another writer creates after the read is no foreign one.
-    std::error_code error;
-    const bool has_content = std::filesystem::file_size(get_result_path(), error) > 0 && !error;
+    const std::optional<struct stat> status = try_read_status(get_result_path());
+    const bool has_content = status && S_ISREG(status->st_mode) && status->st_size > 0;
     std::optional<ResultDocument> result = read_own_result();
     if (!result && has_content) {
       keep_replaced_result(path_);
@@ -649,7 +652,7 @@ ResultDocument JobDirectory::write_result(
 }
 
 void JobDirectory::delete_result() const {
-  std::filesystem::remove(path_ / result_name);
+  remove_file(path_ / result_name);
 }
 
 void JobDirectory::rename_damaged_result(std::uint32_t run_number) const {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
 
@@ -11,10 +12,8 @@ namespace {
 
 /// Returns the inode number and the path, with a space between them.
 std::string compute_directory_fingerprint(const JobDirectory& directory) {
-  // Unlike std::filesystem::canonical, this also resolves a path through another mount namespace.
   const FileDescriptor file(directory.get_path(), O_PATH);
-  const std::filesystem::path path =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get_number()));
+  const std::filesystem::path path = get_file_system().resolve_path(file.get_number());
   return fmt::format("{} {}", read_inode_number(directory.get_path()), path.string());
 }
 
@@ -28,9 +27,7 @@ bool is_original_directory(const JobDirectory& directory, const JobDescription& 
   }
   // A block-level clone has the inode numbers of its original, which is then still at the recorded path.
   const std::filesystem::path recorded_path = recorded.substr(inode_prefix.size());
-  std::error_code error;
-  return !std::filesystem::exists(recorded_path, error) ||
-         std::filesystem::equivalent(recorded_path, directory.get_path(), error);
+  return !try_read_status(recorded_path) || are_same_file(recorded_path, directory.get_path());
 }
 
 std::filesystem::path get_seed_member_flag_path(const JobDirectory& directory, std::uint32_t run_number) {

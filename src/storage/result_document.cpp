@@ -7,13 +7,13 @@
 #include <charconv>
 
 #include "os/console.hpp"
+#include "os/failure_description.hpp"
 #include "os/json_text.hpp"
 #include "storage/invocation_json.hpp"
 #include "storage/json_members.hpp"
 #include "storage/path_json.hpp"
 #include "storage/statistics_json.hpp"
 #include "wire/hash.hpp"
-#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 namespace {

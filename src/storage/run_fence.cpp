@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include "lifeline/detail/codec.hpp"
-#include "os/nfs.hpp"
+#include "os/file_system.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -16,7 +16,7 @@ constexpr std::size_t epoch_size = sizeof(std::uint64_t);
 
 bool is_deleted(const FileDescriptor& file) {
   struct stat status{};
-  return ::fstat(file.get_number(), &status) != 0 || status.st_nlink == 0;
+  return get_file_system().read_descriptor_status(file.get_number(), status) != 0 || status.st_nlink == 0;
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ void RunFence::open_file() {
   if (read_shared_file(path).value_or("").size() < epoch_size) {
     fence_earlier_runs(*directory_);
   }
-  const bool needs_direct_reads = is_on_nfs(FileDescriptor(path, O_RDONLY).get_number());
+  const bool needs_direct_reads = get_file_system().is_on_nfs(path);
   file_ = std::make_unique<FileDescriptor>(path, O_RDONLY | (needs_direct_reads ? O_DIRECT : 0));
   checked_epoch_.reset();
 }

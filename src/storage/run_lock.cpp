@@ -49,7 +49,7 @@ void RunLock::start_verification() {
     try {
       if (!state->open_file().is_locked_elsewhere()) {
         state->has_tested_lock = true;
-      } else if (std::filesystem::hard_link_count(state->path) == 1) {
+      } else if (read_required_status(state->path).st_nlink == 1) {
         state->is_verified = true;
         send_notification();
         state->open_file().acquire_shared_lock();

@@ -263,10 +263,9 @@ void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
 void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshots) const {
   for (const SnapshotName snapshot : snapshots) {
     // The manifest goes first, so that an interrupted deletion does not look like a damaged snapshot.
-    std::error_code ignored;
-    fs::remove(get_snapshot_path(snapshot) / manifest_name, ignored);
-    fs::remove_all(get_snapshot_path(snapshot), ignored);
-    fs::remove(get_solution_size_path(*directory_, snapshot), ignored);
+    discard_files(get_snapshot_path(snapshot) / manifest_name);
+    discard_files(get_snapshot_path(snapshot));
+    discard_files(get_solution_size_path(*directory_, snapshot));
   }
 }
 

@@ -111,7 +111,9 @@ void SnapshotReader::read_extent(ShardId shard, const FileExtent& extent,
   if (!has_shared_file(path)) {
     throw DecodeError("the file is missing");
   }
-  SectionReader reader(path, extent.offset, version_1_manifest_ ? fs::file_size(path) : extent.size);
+  SectionReader reader(
+      path, extent.offset,
+      version_1_manifest_ ? static_cast<std::uint64_t>(read_required_status(path).st_size) : extent.size);
   const ShardHeader expected_header{.run_id = manifest_.run_id, .snapshot = extent.snapshot, .shard = shard};
   for (std::size_t section_count = 0; section_count == 0 || !reader.is_at_end(); ++section_count) {
     RecordDecoder decoder([&reader](std::uint64_t size) { return reader.read_bytes(size); });
@@ -164,9 +166,10 @@ void SnapshotReader::check_files() {
     }
   }
   for (const auto& [path, required_size] : required_sizes) {
-    if (!fs::exists(path) || fs::file_size(path) < required_size) {
-      throw DecodeError(fmt::format("{}: the file is {}", path.filename().string(),
-                                    fs::exists(path) ? "truncated" : "missing"));
+    if (const auto status = read_file_status(path);
+        !status || std::cmp_less(status->st_size, required_size)) {
+      throw DecodeError(
+          fmt::format("{}: the file is {}", path.filename().string(), status ? "truncated" : "missing"));
     }
   }
 }

@@ -9,7 +9,7 @@
 #include <functional>
 #include <optional>
 
-#include "node/format_upgrade.hpp"
+#include "storage/format_upgrade.hpp"
 
 namespace lifeline::detail {
 

@@ -11,8 +11,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t sequential_write_size = std::size_t{8} << 20U;
-
 /// The part of the 5 s after the last task that the publication may spend on reading the file.
 constexpr Duration publication_read_timeout = std::chrono::seconds(2);
 
@@ -102,33 +100,6 @@ void DiskSolutionStore::start_operation(const JobDefinition& job, Operation oper
     is_busy_ = false;
     send_notification();
   });
-}
-
-SequentialOutcome run_sequential_with_solutions(const Program& program, const JobDefinition& job,
-                                                SolutionDigest& digest) {
-  if (job.solutions.path.empty()) {
-    return run_sequential(program);
-  }
-  const SolutionFile file(job);
-  digest = file.open_file({});
-  std::vector<SharedBytes> blocks;
-  std::uint64_t unwritten_size = 0;
-  const auto write_blocks = [&] {
-    digest.merge(file.write_blocks(
-        {.offset = digest.size, .min_file_size = digest.size, .blocks = std::exchange(blocks, {})}));
-    unwritten_size = 0;
-  };
-  SequentialOutcome outcome = run_sequential(program, nullptr, [&](Bytes lines) {
-    unwritten_size += lines.size();
-    blocks.emplace_back(std::move(lines));
-    if (unwritten_size >= sequential_write_size) {
-      write_blocks();
-    }
-  });
-  write_blocks();
-  file.publish_file(digest);
-  file.remove_parts();
-  return outcome;
 }
 
 }  // namespace lifeline::detail

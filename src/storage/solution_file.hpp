@@ -55,8 +55,4 @@ class DiskSolutionStore final : public SolutionStore {
   BackgroundThread disk_thread_;
 };
 
-/// Like run_sequential, and writes the solution file of `job` if it has one, whose digest is then `digest`.
-SequentialOutcome run_sequential_with_solutions(const Program& program, const JobDefinition& job,
-                                                SolutionDigest& digest);
-
 }  // namespace lifeline::detail

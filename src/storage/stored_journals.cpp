@@ -224,10 +224,9 @@ StoredJournals read_stored_journals(const JobDirectory& directory, const JobDesc
 
 void delete_stored_journals(const JobDirectory& directory, std::uint32_t run_number) {
   const fs::path run_path = directory.get_run_path(run_number);
-  fs::remove(run_path / replay_name);
+  remove_file(run_path / replay_name);
   for (const std::uint64_t number : list_numbered_entries(run_path, directory_prefix)) {
-    const SnapshotId id(number);
-    fs::remove_all(get_records_path(run_path, id));
+    discard_files(get_records_path(run_path, SnapshotId(number)));
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "node/timeline_sampler.hpp"
+#include "membership/timeline_sample.hpp"
 #include "storage/job_directory.hpp"
 
 namespace lifeline::detail {

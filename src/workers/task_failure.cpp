@@ -7,20 +7,6 @@
 #include "os/backtrace.hpp"
 
 namespace lifeline::detail {
-namespace {
-
-constexpr std::size_t max_printed_task_size = 2000;
-
-}  // namespace
-
-std::string TaskFailure::format_details() const {
-  std::string text;
-  if (!task_json.empty()) {
-    text += fmt::format("\ntask: {}{}", std::string_view(task_json).substr(0, max_printed_task_size),
-                        task_json.size() > max_printed_task_size ? "..." : "");
-  }
-  return backtrace.empty() ? text : fmt::format("{}\nbacktrace:{}", text, backtrace);
-}
 
 std::string describe_current_exception() {
   try {

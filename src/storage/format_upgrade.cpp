@@ -1,4 +1,4 @@
-#include "node/format_upgrade.hpp"
+#include "storage/format_upgrade.hpp"
 
 #include <algorithm>
 #include <ranges>

@@ -11,8 +11,8 @@
 
 #include "os/memory.hpp"
 #include "os/system.hpp"
+#include "os/thread_limit.hpp"
 #include "os/thread_pool.hpp"
-#include "program/single_thread.hpp"
 #include "wire/user_code.hpp"
 #include "wire/user_code_lock.hpp"
 
