@@ -16,6 +16,7 @@
 #include "os/thread_pool.hpp"
 #include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
+#include "runtime/node_context.hpp"
 #include "runtime/node_process.hpp"
 #include "wire/user_code_lock.hpp"
 
@@ -96,6 +97,8 @@ ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings setting
   // After the workers have started, since threads inherit it. They keep every CPU of the node busy.
   request_short_time_slice();
   const ExitCode exit_code = run_node_process(*node_context);
+  node_context->get_timeline_recorder().flush_search_report();
+  node_context->get_log().flush_lines();
   node_context->get_failure_reporter().set_membership({});
   node_context->end_worker_processes();
   // The end of a thread runs the destructors of its bag and of the program's thread_local variables.

@@ -7,9 +7,11 @@ lifeline_add_layer(runtime
     failure_reporter.cpp
     guarded_application.cpp
     heap_trimmer.cpp
-  listen_address.cpp
+    job_reopening.cpp
+    listen_address.cpp
     memory_alerts.cpp
     node_context.cpp
+    node_host.cpp
     node_log.cpp
     node_process.cpp
     progress_sampler.cpp
@@ -18,6 +20,7 @@ lifeline_add_layer(runtime
     result_watcher.cpp
     run_session.cpp
     run_storage.cpp
+    run_watch.cpp
     start_watch.cpp
     search_constructor.cpp
     snapshot_monitor.cpp

@@ -34,21 +34,19 @@ NodeId get_contact_writer(const View& view) {
   return writer == view.members.end() ? NodeId::none : writer->id;
 }
 
-DirectoryAgent::DirectoryAgent(const JobDirectory& directory, std::uint32_t run_number,
-                               BackgroundThread& disk_thread, NodeLog& log)
-    : directory_(&directory),
+DirectoryAgent::DirectoryAgent(NodeHost& host, std::uint32_t run_number, BackgroundThread& disk_thread)
+    : host_(&host),
       run_number_(run_number),
       disk_thread_(&disk_thread),
-      log_(&log),
       random_generator_(generate_random_number()),
       joiner_backoff_(min_pass_interval),
       joiner_interval_(joiner_backoff_.take_delay()),
       last_pass_time_(get_monotonic_time()) {}
 
-Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const RunLiveness& liveness,
-                          Time now) {
-  const bool is_member = node.get_id() != NodeId::none;
-  const ViewPointer view = is_member ? node.get_view() : nullptr;
+Time DirectoryAgent::poll(const MemberStatus& member, const StartWatch& start_watch,
+                          const RunLiveness& liveness, Time now) {
+  const bool is_member = member.id != NodeId::none;
+  const ViewPointer view = is_member ? member.view : nullptr;
   if (!is_member) {
     is_writer_ = false;
     // The contact may have exited because the job ended. Only the first request counts, to spare the disk.
@@ -57,7 +55,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
       joiner_interval_ = {};
     }
   } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
-    const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == node.get_id());
+    const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == member.id);
     is_pass_requested_ |= is_writer_;
     if (is_writer_ && !was_writer) {
       last_pass_time_ = now - min_pass_interval;
@@ -81,57 +79,66 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   last_pass_time_ = now;
   is_pass_requested_ = false;
   joiner_interval_ = joiner_backoff_.take_delay();
-  std::optional<RunContacts> contacts;
-  if (is_writer_) {
-    if (view->has_seed_member()) {
-      disk_thread_->post_operation([path = get_seed_member_flag_path(*directory_, run_number_)] {
-        try {
-          const FileDescriptor file(path, O_WRONLY | O_CREAT);
-        } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the pass reports the cause.
-        }
-      });
-    }
-    contacts = {.addresses = sample_contacts(*view, random_generator_),
-                .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
-                .refresh_unix_time_ns = get_unix_time_ns(),
-                .job_id = node.get_job()->fingerprints.job_id,
-                .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
-                .lacks_quorum = node.lacks_quorum()};
-    contacts->has_seed_members = view->has_seed_member();
-    if (std::ranges::none_of(view->shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
-      const MemoryLimits limits = view->sum_memory_limits(true);
-      contacts->total_memory_bytes = limits.total_bytes;
-      contacts->max_memory_bytes = limits.max_bytes;
-    }
-    if (const std::optional<Duration> age = start_watch.get_start_age(now)) {
-      contacts->start_age_ms = *age / 1ms;
-    }
+  if (is_writer_ && view->has_seed_member()) {
+    flag_seed_members();
   }
-  start_pass(std::move(contacts), !is_member && liveness.needs_write_test());
+  start_pass(is_writer_ ? std::optional(make_contacts(member, start_watch, now)) : std::nullopt,
+             !is_member && liveness.needs_write_test());
   return never;
 }
 
+RunContacts DirectoryAgent::make_contacts(const MemberStatus& member, const StartWatch& start_watch,
+                                          Time now) {
+  const View& view = *member.view;
+  RunContacts contacts{.addresses = sample_contacts(view, random_generator_),
+                       .lease_ms = static_cast<std::uint64_t>(member.job->settings.lease / 1ms),
+                       .refresh_unix_time_ns = get_unix_time_ns(),
+                       .job_id = member.job->fingerprints.job_id,
+                       .recovery_timeout_ms = member.job->settings.recovery_timeout / 1ms,
+                       .lacks_quorum = member.lacks_quorum,
+                       .has_seed_members = view.has_seed_member()};
+  if (std::ranges::none_of(view.shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+    const MemoryLimits limits = view.sum_memory_limits(true);
+    contacts.total_memory_bytes = limits.total_bytes;
+    contacts.max_memory_bytes = limits.max_bytes;
+  }
+  if (const std::optional<Duration> age = start_watch.get_start_age(now)) {
+    contacts.start_age_ms = *age / 1ms;
+  }
+  return contacts;
+}
+
+void DirectoryAgent::flag_seed_members() {
+  disk_thread_->post_operation([path = get_seed_member_flag_path(host_->get_directory(), run_number_)] {
+    try {
+      const FileDescriptor file(path, O_WRONLY | O_CREAT);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the pass reports the cause.
+    }
+  });
+}
+
 void DirectoryAgent::start_pass(std::optional<RunContacts> contacts, bool needs_write_test) {
-  disk_thread_->post_operation([directory = directory_, run_number = run_number_, log = log_,
-                                exchange = exchange_, contacts = std::move(contacts), needs_write_test] {
+  disk_thread_->post_operation([host = host_, run_number = run_number_, exchange = exchange_,
+                                contacts = std::move(contacts), needs_write_test] {
+    const JobDirectory& directory = host->get_directory();
     const auto report_errors = [&](const auto& operation) {
       try {
         operation();
       } catch (const std::exception& error) {
         if (!std::exchange(exchange->has_reported_error, true)) {
-          log->write_diagnostic(fmt::format("warning: new nodes may be unable to join: {}", error.what()));
+          host->write_diagnostic(fmt::format("warning: new nodes may be unable to join: {}", error.what()));
         }
       }
     };
     if (contacts) {
-      report_errors([&] { directory->write_contacts(run_number, *contacts); });
+      report_errors([&] { directory.write_contacts(run_number, *contacts); });
     }
     const std::optional<WriteTest> write_test =
-        needs_write_test ? std::optional(run_write_test(*directory, run_number)) : std::nullopt;
+        needs_write_test ? std::optional(run_write_test(directory, run_number)) : std::nullopt;
     std::optional<DirectoryObservation> observation;
     report_errors([&] {
       observation = {.read_time = get_monotonic_time(),
-                     .state = directory->read_unchecked_state(),
+                     .state = directory.read_unchecked_state(),
                      .write_test = write_test};
     });
     {

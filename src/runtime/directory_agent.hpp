@@ -5,10 +5,9 @@
 #include <optional>
 #include <random>
 
-#include "node/node.hpp"
 #include "os/background_thread.hpp"
 #include "runtime/directory_backoff.hpp"
-#include "runtime/node_log.hpp"
+#include "runtime/node_host.hpp"
 #include "runtime/start_watch.hpp"
 #include "storage/job_directory.hpp"
 
@@ -17,6 +16,14 @@ namespace lifeline::detail {
 /// Returns the member that refreshes the contact file: the first that shares the job directory, taking
 /// staying members before leaving ones and voters before others. That is normally the coordinator.
 NodeId get_contact_writer(const View& view);
+
+/// What a node knows of its run. The other fields are meaningful only with an `id`.
+struct MemberStatus {
+  NodeId id = NodeId::none;
+  ViewPointer view;
+  const JobDefinition* job = nullptr;
+  bool lacks_quorum = false;
+};
 
 struct DirectoryObservation {
   Time read_time{};  ///< Just before the read.
@@ -29,11 +36,10 @@ struct DirectoryObservation {
 /// live until the process exits, since the destructor does not wait for a pass.
 class DirectoryAgent {
  public:
-  DirectoryAgent(const JobDirectory& directory, std::uint32_t run_number, BackgroundThread& disk_thread,
-                 NodeLog& log);
+  DirectoryAgent(NodeHost& host, std::uint32_t run_number, BackgroundThread& disk_thread);
 
   /// Starts a pass if one is due, and returns the time of the next call.
-  Time poll(const Node& node, const StartWatch& start_watch, const RunLiveness& liveness, Time now);
+  Time poll(const MemberStatus& member, const StartWatch& start_watch, const RunLiveness& liveness, Time now);
 
   [[nodiscard]] bool is_writer() const { return is_writer_; }
 
@@ -51,12 +57,13 @@ class DirectoryAgent {
     bool has_reported_error = false;  ///< Disk thread only.
   };
 
+  RunContacts make_contacts(const MemberStatus& member, const StartWatch& start_watch, Time now);
+  void flag_seed_members();
   void start_pass(std::optional<RunContacts> contacts, bool needs_write_test);
 
-  const JobDirectory* directory_;
+  NodeHost* host_;
   std::uint32_t run_number_;
   BackgroundThread* disk_thread_;
-  NodeLog* log_;
   std::shared_ptr<Exchange> exchange_ = std::make_shared<Exchange>();
   std::mt19937_64 random_generator_;
   DirectoryBackoff joiner_backoff_;

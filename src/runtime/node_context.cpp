@@ -13,6 +13,8 @@
 #include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/delayed_worker_access.hpp"
+#include "runtime/run_session.hpp"
+#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -30,22 +32,18 @@ void prepare_worker_thread(std::uint32_t worker_count) {
 }  // namespace
 
 NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
-    : process_program_(needs_worker_processes(*program) ? make_process_program(program, settings.worker_count)
-                                                        : nullptr),
+    : NodeHost(std::move(settings), get_program_fingerprint()),
+      process_program_(needs_worker_processes(*program)
+                           ? make_process_program(program, get_settings().worker_count)
+                           : nullptr),
       program_(process_program_ ? process_program_ : std::move(program)),
-      settings_(std::move(settings)),
-      directory_(settings_.job_directory, settings_.is_job_directory_temporary),
-      fingerprints_{.program = get_program_fingerprint(),
-                    .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : "",
-                    .mapped_files = list_mapped_files(),
-                    .invocation = settings_.invocation},
-      log_(settings_.event_log_path),
+      log_(get_settings().event_log_path),
       object_gateway_(std::make_shared<ObjectGateway>(
           send_notification,
           [](std::shared_ptr<void> garbage) { get_thread_pool().dispose_value(std::move(garbage)); },
           read_allocatable_bytes)),
       workers_(program_,
-               {.worker_count = settings_.worker_count,
+               {.worker_count = get_settings().worker_count,
                 .process_start_time = to_time_point(start_time),
                 .callbacks = make_worker_callbacks(),
                 .make_service =
@@ -54,14 +52,16 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                       return std::make_unique<DelayedWorkerAccess>(object_gateway_, caches);
                     },
                 .get_release_time = get_release_time,
-                .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },
+                .prepare_thread = [count = get_settings().worker_count] { prepare_worker_thread(count); },
                 // Spare threads may enlarge the process by a share, toward which table pages do not count.
                 .get_resident_bytes =
                     [gateway = object_gateway_] {
                       return get_resident_bytes() -
                              static_cast<std::int64_t>(gateway->get_page_cache().get_byte_count());
                     },
-                .process_signals = process_program_ ? process_program_->get_signals() : nullptr}) {}
+                .process_signals = process_program_ ? process_program_->get_signals() : nullptr}) {
+  set_mapped_files(list_mapped_files());
+}
 
 void NodeContext::end_worker_processes() {
   if (process_program_) {
@@ -84,32 +84,46 @@ WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
           .request_checkpoint = [this] { object_gateway_->request_checkpoint(); }};
 }
 
-void NodeContext::bind_to_job(const JobDefinition& job) {
-  fingerprints_.problem = job.fingerprints.problem;
-  fingerprints_.job_id = job.fingerprints.job_id;
+std::unique_ptr<Session> NodeContext::open_session(SessionOptions options) {
+  return std::make_unique<RunSession>(*this, std::move(options));
 }
 
-DirectoryState NodeContext::read_directory_state() {
-  if (!settings_.is_job_directory_current()) {
-    if (earlier_result_fingerprint_.empty()) {
-      earlier_result_fingerprint_ = directory_.read_result_fingerprint();
-    }
-    return {.result = directory_.read_private_result(fingerprints_.job_id, earlier_result_fingerprint_)};
+void NodeContext::start_search_construction(BytesView problem, std::uint32_t run_number) {
+  failure_reporter_.set_membership({.run_number = run_number, .nonce = ProcessNonce{generate_nonce()}});
+  program_->load_problem(problem);
+  search_constructor_.start_construction();
+}
+
+SearchState NodeContext::get_search_state() const {
+  if (!search_constructor_.has_started()) {
+    return SearchState::absent;
   }
-  DirectoryState state = directory_.read_state();
-  directory_.check_fingerprints(state, fingerprints_);
-  return state;
+  return search_constructor_.is_running() ? SearchState::in_construction : SearchState::constructed;
 }
 
-ResultDocument NodeContext::record_result(ResultDocument document) const {
-  return settings_.is_job_directory_current()
-             ? directory_.record_result(std::move(document))
-             : directory_.record_private_result(std::move(document), earlier_result_fingerprint_);
+std::string NodeContext::get_solution_path(BytesView problem) const {
+  return read_solution_path(*program_, problem);
+}
+
+bool NodeContext::has_notice() const {
+  return is_leave_requested();
+}
+
+bool NodeContext::is_interrupted() const {
+  return get_interrupt_count() > 0;
+}
+
+void NodeContext::wait_for_event(Time deadline) {
+  wait_for_notification(deadline);
+}
+
+ExitCode NodeContext::print_result(const ResultDocument& document) {
+  return report_result(document, get_settings().prints_json);
 }
 
 void NodeContext::map_input_files(const std::vector<MappedFileInfo>& files) {
   map_job_files(files);
-  fingerprints_.mapped_files = list_mapped_files();
+  set_mapped_files(list_mapped_files());
   watch_mapped_files([this](std::string cause) {
     const std::lock_guard lock(input_file_mutex_);
     input_file_failure_ = std::move(cause);
@@ -127,8 +141,8 @@ void NodeContext::set_identity(NodeId node_id, Epoch epoch) {
   epoch_ = epoch;
 }
 
-void NodeContext::log_event(std::string_view name, std::string_view detail,
-                            std::optional<NodeStatistics> statistics) {
+void NodeContext::write_event(std::string_view name, std::string_view detail,
+                              std::optional<NodeStatistics> statistics) {
   log_.write_event({.name = std::string(name),
                     .detail = std::string(detail),
                     .node_id = node_id_,

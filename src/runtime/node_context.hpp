@@ -9,12 +9,11 @@
 #include "objects/gateway.hpp"
 #include "os/background_thread.hpp"
 #include "runtime/failure_reporter.hpp"
+#include "runtime/node_host.hpp"
 #include "runtime/node_log.hpp"
-#include "runtime/node_settings.hpp"
 #include "runtime/progress_sampler.hpp"
 #include "runtime/search_constructor.hpp"
 #include "runtime/timeline_recorder.hpp"
-#include "storage/job_directory.hpp"
 #include "storage/solution_file.hpp"
 #include "workers/worker_pool.hpp"
 
@@ -24,13 +23,10 @@ class ProcessProgram;
 
 /// The parts of a node process that outlive its runs. Its destructor waits for blocked writes, and requires
 /// that no user code runs. See launcher/node_command.hpp.
-class NodeContext {
+class NodeContext final : public NodeHost {
  public:
   NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time);
 
-  [[nodiscard]] const NodeSettings& get_settings() const { return settings_; }
-  [[nodiscard]] const JobDirectory& get_directory() const { return directory_; }
-  [[nodiscard]] const Fingerprints& get_fingerprints() const { return fingerprints_; }
   Program& get_program() { return *program_; }
   SearchConstructor& get_search_constructor() { return search_constructor_; }
   WorkerPool& get_workers() { return workers_; }
@@ -48,40 +44,34 @@ class NodeContext {
   /// Ends those of a search that is not thread-safe, also inside a task.
   void end_worker_processes();
 
-  /// Makes a node that was given no problem refuse to join any other than this one.
-  void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
-
-  /// Makes the process refuse any other job than `job`, whose problem its program may have loaded.
-  void bind_to_job(const JobDefinition& job);
-
-  /// Like the functions of JobDirectory, but they take no file of an earlier job for this job's (R71).
-  [[nodiscard]] DirectoryState read_directory_state();
-  ResultDocument record_result(ResultDocument document) const;
-
-  /// Maps and checks those of the job's `files` that are not mapped yet, which reads them once. From then on,
-  /// get_input_file_failure() reports a write to any mapped file.
-  void map_input_files(const std::vector<MappedFileInfo>& files);
+  /// Reports a write to any file of map_input_files().
   std::optional<std::string> get_input_file_failure();
 
   /// Sets the values that later events carry.
   void set_identity(NodeId node_id, Epoch epoch);
 
-  /// Thread-safe.
-  void log_event(std::string_view name, std::string_view detail = {},
-                 std::optional<NodeStatistics> statistics = std::nullopt);
+  std::unique_ptr<Session> open_session(SessionOptions options) override;
+  void stop_workers() override { workers_.stop(); }
+  void map_input_files(const std::vector<MappedFileInfo>& files) override;
+  void start_search_construction(BytesView problem, std::uint32_t run_number) override;
+  [[nodiscard]] SearchState get_search_state() const override;
+  [[nodiscard]] std::string get_solution_path(BytesView problem) const override;
+  [[nodiscard]] bool has_notice() const override;
+  [[nodiscard]] bool is_interrupted() const override;
+  void wait_for_event(Time deadline) override;
+  void write_diagnostic(std::string_view message) override { log_.write_diagnostic(message); }
+  ExitCode print_result(const ResultDocument& document) override;
 
  private:
+  void write_event(std::string_view name, std::string_view detail,
+                   std::optional<NodeStatistics> statistics) override;
   WorkerPoolCallbacks make_worker_callbacks();
 
   std::shared_ptr<ProcessProgram> process_program_;  ///< Null if the search is thread-safe.
   std::shared_ptr<Program> program_;
-  NodeSettings settings_;
-  JobDirectory directory_;
-  Fingerprints fingerprints_;
-  std::string earlier_result_fingerprint_;  ///< At the first read. See JobDirectory::read_private_result.
   NodeLog log_;
   DiskSolutionStore solution_store_{*program_};
-  TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
+  TimelineRecorder timeline_recorder_{get_directory(), get_settings().has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;
   BackgroundThread lock_thread_;
@@ -92,7 +82,7 @@ class NodeContext {
   std::mutex input_file_mutex_;
   std::optional<std::string> input_file_failure_;
   std::shared_ptr<ObjectGateway> object_gateway_;
-  ProgressSampler progress_sampler_{*program_, object_gateway_, &workers_, settings_.worker_count};
+  ProgressSampler progress_sampler_{*program_, object_gateway_, &workers_, get_settings().worker_count};
   SearchConstructor search_constructor_{*program_};
   WorkerPool workers_;
 };

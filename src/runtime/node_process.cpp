@@ -8,16 +8,19 @@
 #include <system_error>
 #include <utility>
 
-#include "os/signals.hpp"
+#include "os/platform.hpp"
 #include "os/system.hpp"
+#include "runtime/crash_counter.hpp"
+#include "runtime/directory_backoff.hpp"
 #include "runtime/result_watcher.hpp"
-#include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
+#include "runtime/search_constructor.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/job_identity.hpp"
 #include "storage/key_version_choice.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/saved_work.hpp"
+#include "storage/solution_file.hpp"
 #include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
@@ -56,17 +59,17 @@ struct ObservedResult {
 
 class NodeProcess {
  public:
-  explicit NodeProcess(NodeContext& context)
-      : context_(context),
-        settings_(context_.get_settings()),
-        directory_(context_.get_directory()),
+  explicit NodeProcess(NodeHost& host)
+      : host_(host),
+        settings_(host_.get_settings()),
+        directory_(host_.get_directory()),
         seeds_(settings_.seeds),
         remaining_join_time_(settings_.join_timeout) {}
 
   ExitCode run_until_exit() {
     ExitCode exit_code = ExitCode::failure;
     try {
-      context_.log_event("started");
+      host_.log_event("started");
       directory_.create_directory();
       NextStep step;
       while (!step) {
@@ -80,15 +83,13 @@ class NodeProcess {
     } catch (const std::exception& error) {
       exit_code = report_error(error.what(), ExitCode::failure);
     }
-    context_.get_timeline_recorder().flush_search_report();
-    context_.get_log().flush_lines();
     return exit_code;
   }
 
  private:
   NextStep start_up() {
     const Time read_time = get_monotonic_time();
-    const DirectoryState state = context_.read_directory_state();
+    const DirectoryState state = host_.read_directory_state();
     if (state.has_mixed_run && !state.result && settings_.has_shared_directory()) {
       RecoveryFiles(directory_).check_directory(state);
     }
@@ -103,17 +104,17 @@ class NodeProcess {
       directory_.check_ownership();
     }
     if (state.description) {
-      context_.set_problem_fingerprint(state.description->fingerprints.problem);
+      host_.set_problem_fingerprint(state.description->fingerprints.problem);
     }
-    context_.map_input_files(state.description ? state.description->fingerprints.mapped_files
-                                               : std::vector<MappedFileInfo>());
+    host_.map_input_files(state.description ? state.description->fingerprints.mapped_files
+                                            : std::vector<MappedFileInfo>());
     if (is_private_founder_) {
       return found_private_run();
     }
     if (!settings_.has_shared_directory()) {
       start_search_construction(state);
       return join_run(
-          {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
+          {.token = *settings_.token, .job_id = host_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
       // R168: a surviving member has its search, and would have to wait for that of this process.
@@ -152,7 +153,7 @@ class NodeProcess {
   /// Starts `make_search` if the problem is available without a member, so that the first nodes of a run
   /// construct their searches concurrently.
   void start_search_construction(const DirectoryState& state) {
-    if (context_.get_search_constructor().has_started()) {
+    if (host_.get_search_state() != SearchState::absent) {
       return;
     }
     const std::optional<Bytes> stored_problem =
@@ -160,22 +161,21 @@ class NodeProcess {
             ? directory_.read_problem(state.description->fingerprints.problem)
             : std::nullopt;
     if (const std::optional<Bytes>& problem = settings_.problem ? settings_.problem : stored_problem) {
-      context_.get_failure_reporter().set_membership(
-          {.run_number = settings_.has_shared_directory() ? state.run_number : 0,
-           .nonce = ProcessNonce{generate_nonce()}});
-      context_.get_program().load_problem(*problem);
-      context_.get_search_constructor().start_construction();
+      host_.start_search_construction(*problem, settings_.has_shared_directory() ? state.run_number : 0);
     }
+  }
+
+  [[nodiscard]] bool is_constructing_search() const {
+    return host_.get_search_state() == SearchState::in_construction;
   }
 
   /// Returns false if `make_search` still runs after `search_wait_interval`.
   bool wait_for_search() {
-    const SearchConstructor& constructor = context_.get_search_constructor();
     const Time deadline = get_monotonic_time() + search_wait_interval;
-    while (constructor.is_running() && get_monotonic_time() < deadline) {
-      wait_for_notification(deadline);
+    while (is_constructing_search() && get_monotonic_time() < deadline) {
+      host_.wait_for_event(deadline);
     }
-    return !constructor.is_running();
+    return !is_constructing_search();
   }
 
   NextStep find_reason_to_exit(const DirectoryState& state) {
@@ -188,22 +188,22 @@ class NodeProcess {
         return report_error(state.run_end->cause, ExitCode::failure);
       }
       if (state.run_end->kind == RunEndKind::blocked ||
-          (was_member && (state.run_end->kind == RunEndKind::suspended || is_leave_requested()))) {
+          (was_member && (state.run_end->kind == RunEndKind::suspended || host_.has_notice()))) {
         return report_suspension(state.run_end->cause);
       }
     }
-    if (is_leave_requested()) {
-      context_.log_event("left", "while not a member", statistics_);
+    if (host_.has_notice()) {
+      host_.log_event("left", "while not a member", statistics_);
       return ExitCode::success;
     }
-    return get_interrupt_count() > 0
+    return host_.is_interrupted()
                ? NextStep(report_suspension(interrupt_cause, "stopped without a final snapshot"))
                : std::nullopt;
   }
 
   /// R168: during `make_search` the verdict on one run repeats, and must not increase the start timeout.
   void mark_run_dead(std::uint32_t run_number, bool has_start_failed) {
-    failed_start_count_ += has_start_failed && !context_.get_search_constructor().is_running() ? 1 : 0;
+    failed_start_count_ += has_start_failed && !is_constructing_search() ? 1 : 0;
     dead_run_number_ = run_number;
   }
 
@@ -241,7 +241,7 @@ class NodeProcess {
                                              directory_.get_path().string(), cause));
     }
     const Time start_time = get_monotonic_time();
-    wait_for_notification(start_time + std::min(directory_backoff_.take_delay(), remaining_join_time_));
+    host_.wait_for_event(start_time + std::min(directory_backoff_.take_delay(), remaining_join_time_));
     remaining_join_time_ -= get_monotonic_time() - start_time;
     return std::nullopt;
   }
@@ -269,11 +269,11 @@ class NodeProcess {
       awaited_run_liveness_ = {};
       return std::nullopt;
     }
-    context_.set_problem_fingerprint(compute_fingerprint(*problem));
-    std::optional<RunSession> session;
+    host_.set_problem_fingerprint(compute_fingerprint(*problem));
+    std::unique_ptr<Session> session;
     try {
       found_run(session,
-                {.fingerprints = context_.get_fingerprints(),
+                {.fingerprints = host_.get_fingerprints(),
                  .problem = SharedBytes(std::move(*problem)),
                  .settings = served_job_ ? served_job_->settings : settings_.job,
                  .start_unix_time_ns = get_unix_time_ns(),
@@ -295,7 +295,7 @@ class NodeProcess {
   }
 
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
-  void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
+  void found_run(std::unique_ptr<Session>& session, JobDefinition job, std::string_view previous_run_end) {
     const FounderHeartbeat heartbeat(directory_, job.run_number);
     const JobDirectory directory = directory_.restrict_to_run(job.run_number);
     JobDescription description = directory.record_job({.fingerprints = job.fingerprints,
@@ -307,9 +307,9 @@ class NodeProcess {
       merge_job_options(description, settings_.given_options, job.settings);
     }
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
-    const std::optional<SolutionRecord> solutions = locate_solutions(
-        directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
-        settings_.solution_path, job.run_number);
+    const std::optional<SolutionRecord> solutions =
+        locate_solutions(directory_, description.solutions, host_.get_solution_path(job.problem.get_view()),
+                         settings_.solution_path, job.run_number);
     if (solutions && !point.snapshots.empty()) {
       check_solution_transfer(directory_, description, *solutions, point.snapshots.front(), job.run_number);
     }
@@ -336,13 +336,13 @@ class NodeProcess {
     std::vector<Address> superseded_members = list_superseded_voters(job.run_number);
     std::ranges::copy(point.detached_contacts, std::back_inserter(superseded_members));
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
-    session.emplace(context_, SessionOptions{.run_number = job.run_number,
-                                             .token = directory.establish_token(settings_.token),
-                                             .job_id = job.fingerprints.job_id,
-                                             .previous_address = address_,
-                                             .failed_start_count = failed_start_count_,
-                                             .lease = job.settings.lease,
-                                             .superseded_members = std::move(superseded_members)});
+    session = host_.open_session({.run_number = job.run_number,
+                                  .token = directory.establish_token(settings_.token),
+                                  .job_id = job.fingerprints.job_id,
+                                  .previous_address = address_,
+                                  .failed_start_count = failed_start_count_,
+                                  .lease = job.settings.lease,
+                                  .superseded_members = std::move(superseded_members)});
     if (!session->wait_for_search(job, point.state, [&] { return is_superseded(job.run_number); })) {
       session.reset();
       if (!is_superseded(job.run_number)) {
@@ -377,11 +377,10 @@ class NodeProcess {
     ++job.run_number;
     job.run_nonces.push_back(generate_nonce());
     report_restart(job.run_number, "ended", RestartPoint{}.description);
-    RunSession session(
-        context_,
+    const std::unique_ptr<Session> session = host_.open_session(
         {.token = *settings_.token, .job_id = job.fingerprints.job_id, .previous_address = address_});
-    session.found_run(std::move(job), {.crashed_processes = crashed_processes_});
-    return serve_run(session, 0);
+    session->found_run(std::move(job), {.crashed_processes = crashed_processes_});
+    return serve_run(*session, 0);
   }
 
   NextStep join_run(SessionOptions options) {
@@ -390,8 +389,7 @@ class NodeProcess {
     options.previous_address = address_;
     options.failed_start_count = failed_start_count_;
     options.superseded_members = list_superseded_voters(run_number);
-    RunSession session(context_, std::move(options));
-    return serve_run(session, run_number);
+    return serve_run(*host_.open_session(std::move(options)), run_number);
   }
 
   /// R130: they cannot see run `run_number` in the directory, and may still have a majority in theirs.
@@ -407,12 +405,12 @@ class NodeProcess {
     return addresses;
   }
 
-  NextStep serve_run(RunSession& session, std::uint32_t run_number) {
+  NextStep serve_run(Session& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
     has_logged_requests_ = end.has_logged_requests;
     remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
-      context_.get_workers().stop();
+      host_.stop_workers();
       statistics_ = end.statistics;
       served_job_ = end.job;
       served_view_ = end.view;
@@ -420,13 +418,13 @@ class NodeProcess {
       remaining_join_time_ = settings_.join_timeout;
     }
     if (end.view) {
-      context_.bind_to_job(end.job);
+      host_.bind_to_job(end.job);
       seeds_ = sample_successor_contacts(*end.view, random_generator_);
       seeds_.insert(seeds_.end(), settings_.seeds.begin(), settings_.seeds.end());
     }
     directory_backoff_ = make_directory_backoff();
     // The decision may wait for the disk, while other nodes wait for this one's last messages.
-    std::future<NextStep> step = std::async(std::launch::async, [&] {
+    std::packaged_task<NextStep()> decide_step([&] {
       ResultExchange& exchange = session.get_result_exchange();
       try {
         return decide_next_step(end, run_number, exchange);
@@ -435,7 +433,11 @@ class NodeProcess {
         throw;
       }
     });
-    session.close_session();
+    std::future<NextStep> step = decide_step.get_future();
+    {
+      const JoiningThread thread([&decide_step] { decide_step(); });
+      session.close_session();
+    }
     return step.get();
   }
 
@@ -457,25 +459,21 @@ class NodeProcess {
         return report_join_timeout(end.cause);
       case SessionEnd::Reason::quorum_lost:
         // The run may be alive elsewhere. Start-up joins it if so, and otherwise founds the next.
-        context_.log_event("quorum_lost", end.cause);
+        host_.log_event("quorum_lost", end.cause);
         if (run_number != 0) {
           observed_run_ = {run_number, end.liveness};
         }
-        return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
-                                    : std::nullopt;
-      case SessionEnd::Reason::members_exited:
+        return host_.has_notice() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
+                                  : std::nullopt;
+      case SessionEnd::Reason::run_dead:
       case SessionEnd::Reason::start_failed:
         mark_run_dead(run_number, end.reason == SessionEnd::Reason::start_failed);
-        break;
-      case SessionEnd::Reason::run_silent:
-      case SessionEnd::Reason::run_dead:
-        dead_run_number_ = run_number;
         break;
       case SessionEnd::Reason::join_interrupted:
         observed_run_ = {run_number, end.liveness};
         break;
       case SessionEnd::Reason::lacks_input_files:
-        context_.map_input_files(end.summary.mapped_files);
+        host_.map_input_files(end.summary.mapped_files);
         [[fallthrough]];
       case SessionEnd::Reason::superseded:
         seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
@@ -492,7 +490,7 @@ class NodeProcess {
     }
     try {
       return report_result(
-          context_.record_result(parse_result_document(concatenate_bytes(summary.result_parts)).value()));
+          host_.record_result(parse_result_document(concatenate_bytes(summary.result_parts)).value()));
     } catch (const SupersededError&) {
       return std::nullopt;
     }
@@ -545,10 +543,10 @@ class NodeProcess {
                                        is_stored && may_release_replies(&document, job.run_number));
       }
     };
-    context_.log_event("storing_result");
+    host_.log_event("storing_result");
     ResultDocument stored_result;
     try {
-      stored_result = context_.record_result(result);
+      stored_result = host_.record_result(result);
     } catch (const SupersededError&) {
       if (exchange != nullptr) {
         exchange->complete_writer_role(false);
@@ -558,7 +556,7 @@ class NodeProcess {
     } catch (const std::system_error&) {
       complete_writer_role(false, result);
       // With a full disk, the output is the only copy, and a launcher has none either.
-      detail::report_result(result, settings_.prints_json);
+      host_.print_result(result);
       throw;
     }
     complete_writer_role(true, stored_result);
@@ -575,8 +573,8 @@ class NodeProcess {
   NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {
     const View& view = *end.view;
     const RunEnd run_end = make_run_end(view);
-    context_.log_event("run_ended", run_end.cause, statistics_);
-    const bool must_exit = run_end.kind != RunEndKind::restarting || is_leave_requested();
+    host_.log_event("run_ended", run_end.cause, statistics_);
+    const bool must_exit = run_end.kind != RunEndKind::restarting || host_.has_notice();
     if (settings_.has_shared_directory()) {
       try {
         store_run_end(directory_, run_number, view, end.last_node_id);
@@ -585,7 +583,7 @@ class NodeProcess {
           throw;
         }
         // The next node finds that the members have exited, and resumes the job all the same.
-        context_.get_log().write_diagnostic(fmt::format("warning: {}", error.what()));
+        host_.write_diagnostic(fmt::format("warning: {}", error.what()));
       }
       // A node that arrived too late to be a member resumes the job.
       if (end.last_node_id == NodeId::none) {
@@ -604,13 +602,13 @@ class NodeProcess {
 
   void log_end(RunState state) {
     if (!std::exchange(has_logged_end_, true)) {
-      context_.log_event("finished", get_state_name(state), statistics_);
+      host_.log_event("finished", get_state_name(state), statistics_);
     }
   }
 
   void report_event(std::string_view event, std::string_view message) {
-    context_.log_event(event, message);
-    context_.get_log().write_diagnostic(message);
+    host_.log_event(event, message);
+    host_.write_diagnostic(message);
   }
 
   void report_restart(std::uint32_t run_number, std::string_view previous_run_end,
@@ -621,13 +619,13 @@ class NodeProcess {
 
   ExitCode report_result(const ResultDocument& result) {
     log_end(result.state);
-    return settings_.is_quiet ? result.get_exit_code() : detail::report_result(result, settings_.prints_json);
+    return settings_.is_quiet ? result.get_exit_code() : host_.print_result(result);
   }
 
   ExitCode report_suspension(std::string_view cause, std::string_view summary = "the job is suspended") {
-    context_.log_event("suspended", cause);
+    host_.log_event("suspended", cause);
     if (!settings_.is_quiet) {
-      context_.get_log().write_diagnostic(fmt::format(
+      host_.write_diagnostic(fmt::format(
           "{}: {}; {}", summary, cause,
           settings_.has_shared_directory()
               ? describe_saved_work(directory_) + "; start a node on its job directory to resume it"
@@ -648,7 +646,7 @@ class NodeProcess {
 
   /// A node also loses its peers when they exit because the job has ended.
   ExitCode report_error_unless_ended(std::string_view message, ExitCode exit_code) {
-    const DirectoryState state = context_.read_directory_state();
+    const DirectoryState state = host_.read_directory_state();
     return state.result ? report_result(*state.result) : report_error(message, exit_code);
   }
 
@@ -657,7 +655,7 @@ class NodeProcess {
     return exit_code;
   }
 
-  NodeContext& context_;
+  NodeHost& host_;
   const NodeSettings& settings_;
   const JobDirectory& directory_;
   std::mt19937_64 random_generator_{generate_random_number()};
@@ -687,8 +685,8 @@ class NodeProcess {
 
 }  // namespace
 
-ExitCode run_node_process(NodeContext& context) {
-  return NodeProcess(context).run_until_exit();
+ExitCode run_node_process(NodeHost& host) {
+  return NodeProcess(host).run_until_exit();
 }
 
 }  // namespace lifeline::detail

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "os/backoff.hpp"
+#include "os/platform.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 
@@ -47,7 +48,8 @@ std::optional<ResultWriterRole> ResultExchange::wait_for_writer_role(const std::
   Backoff backoff(500us, 500ms);
   while (!is_stored()) {
     std::unique_lock lock(mutex_);
-    if (has_changed_.wait_for(lock, backoff.take_delay(), is_decided)) {
+    if (get_platform().wait_until(has_changed_, lock, get_monotonic_time() + backoff.take_delay(),
+                                  is_decided)) {
       return writer_role_;
     }
   }

@@ -14,8 +14,10 @@ bool ResultWatcher::poll_file(bool needs_document) {
     if (!has_shared_file(path)) {
       return false;
     }
-    const FileVersion version{.size = std::filesystem::file_size(path),
-                              .write_time = std::filesystem::last_write_time(path)};
+    const struct stat status = read_required_status(path);
+    const FileVersion version{
+        .size = status.st_size,
+        .write_time = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec)};
     if (read_version_ != version) {
       if (!needs_document && has_expected_trailer()) {
         return true;

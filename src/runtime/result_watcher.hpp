@@ -25,8 +25,8 @@ class ResultWatcher {
 
  private:
   struct FileVersion {
-    std::uintmax_t size = 0;
-    std::filesystem::file_time_type write_time;
+    std::int64_t size = 0;
+    Duration write_time{};
 
     bool operator==(const FileVersion&) const = default;
   };

@@ -12,6 +12,7 @@
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/listen_address.hpp"
+#include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -100,22 +101,17 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
           [this](const Address& member) {
-            if (!std::exchange(found_member_, member)) {
-              liveness_.reset_file_silence();
+            if (!std::exchange(found_member_, member) && run_watch_) {
+              run_watch_->get_liveness().reset_file_silence();
             }
             join_found_member();
           },
-          [this] { loop_.schedule_poll(); }) {
+          [this] { loop_.schedule_poll(); }),
+      state_(options_.contacts.empty() ? State(Founding{}) : State(Probing{})) {
   prober_.set_contacts(options_.contacts);
   tool_server_.add_superseded_members(options_.superseded_members);
   if (context.get_settings().has_shared_directory()) {
-    directory_agent_.emplace(context.get_directory(), options_.run_number, context.get_disk_thread(),
-                             context.get_log());
-    run_lock_.emplace(context.get_directory(), options_.run_number, context.get_lock_thread());
-    if (options_.contacts.empty()) {
-      run_lock_->acquire_lock();
-    }
-    run_lock_->start_verification();
+    run_watch_.emplace(context, options_, context.get_disk_thread(), context.get_lock_thread());
   }
   publish_membership(nullptr, {});
   context.set_identity(NodeId::none, 0);
@@ -131,8 +127,8 @@ TransportCallbacks RunSession::make_transport_callbacks() {
                   tool_server_.on_connection_lost(address);
                 }
                 node_.on_connection_lost(address);
-                if (directory_agent_ && node_.get_id() == NodeId::none) {
-                  directory_agent_->request_pass();
+                if (run_watch_ && node_.get_id() == NodeId::none) {
+                  run_watch_->request_pass();
                 }
                 loop_.schedule_poll();
               },
@@ -198,9 +194,8 @@ bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& 
     if (is_leave_requested() || get_interrupt_count() > 0 || is_superseded()) {
       return false;
     }
-    search_wait_deadline_ = get_monotonic_time() + search_wait_interval;
+    std::get<Founding>(state_).poll_deadline = get_monotonic_time() + search_wait_interval;
     loop_.run_handlers();
-    search_wait_deadline_.reset();
   }
   return true;
 }
@@ -239,7 +234,7 @@ void RunSession::found_run(JobDefinition job, RestoredState state) {
     }
     job.search_fingerprint = saved.search ? saved.search : job.search_fingerprint;
   }
-  has_started_node_ = true;
+  enter_state(Joining{});
   node_.found_run(RunId{generate_nonce()}, std::move(job), std::move(state));
   update_identity();
   context_->log_event("founded", fmt::format("run {}", node_.get_job()->run_number));
@@ -255,7 +250,7 @@ SessionEnd RunSession::run_node() {
     // The exception has left the node in an unknown state, so it cannot ask for a view that ends the run.
     fail_without_view(describe_task_exception(error.what()));
   }
-  return *end_;
+  return get_end();
 }
 
 /// The other members learn of the failure from the job directory, or find it themselves.
@@ -263,23 +258,23 @@ void RunSession::fail_without_view(std::string error) {
   View view = *node_.get_view();
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
   result_exchange_.set_writer_role({.kind = ResultWriterRole::Kind::store, .text = view.outcome.text}, false);
-  end_ = {.last_node_id = last_node_id_,
-          .view = view_factory_.adopt_view(std::move(view)),
-          .job = *node_.get_job()};
+  state_ = Ended{{.last_node_id = last_node_id_,
+                  .view = view_factory_.adopt_view(std::move(view)),
+                  .job = *node_.get_job()}};
   loop_.stop_running();
 }
 
 void RunSession::close_session() {
   try {
-    if (is_lingering_) {
+    if (is_in_state<Lingering>()) {
       loop_.run_handlers();
     }
   } catch (...) {
     result_exchange_.close_writer_role();
     throw;
   }
-  const std::uint64_t result_size =
-      end_ && end_->view ? end_->view->outcome.result_id.value_or(ValueId()).size : 0;
+  const ViewPointer& view = get_end().view;
+  const std::uint64_t result_size = view ? view->outcome.result_id.value_or(ValueId()).size : 0;
   transport_.close(close_timeout + (close_timeout_per_result_byte * result_size),
                    [this] { loop_.stop_running(); });
   loop_.run_handlers();
@@ -318,6 +313,16 @@ void RunSession::log_event(std::string_view event, std::string_view detail) {
       event == "left" || event == "fenced" ? std::optional(collect_statistics()) : std::nullopt);
 }
 
+MemberStatus RunSession::get_member_status() const {
+  if (node_.get_id() == NodeId::none) {
+    return {};
+  }
+  return {.id = node_.get_id(),
+          .view = node_.get_view(),
+          .job = node_.get_job(),
+          .lacks_quorum = node_.lacks_quorum()};
+}
+
 NodeStatistics RunSession::collect_statistics() const {
   return {.status = node_.get_status(),
           .peak_connection_count = peak_connection_count_,
@@ -330,6 +335,9 @@ NodeStatistics RunSession::collect_statistics() const {
 void RunSession::update_identity() {
   if (node_.get_id() != NodeId::none) {
     last_node_id_ = node_.get_id();
+    if (is_in_state<Joining>()) {
+      enter_state(Serving{});
+    }
     const Epoch epoch = node_.get_view()->epoch;
     context_->set_identity(last_node_id_, epoch);
     if (std::exchange(identity_epoch_, epoch) != epoch) {
@@ -366,59 +374,74 @@ void RunSession::on_message(const Address& source, BytesView message) {
 }
 
 void RunSession::on_contact_reply(const Address& source, const std::optional<RunSummary>& summary) {
-  if (summary) {
-    transport_.adopt_job_id(source);
+  if (!summary) {
+    return prober_.on_reply(source, summary);
   }
+  transport_.adopt_job_id(source);
   // A process keeps its address in its next run. A node without the directory joins any run first.
   const JobDefinition* job = node_.get_job();
   const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
-  const std::uint64_t run_nonce = run_lock_ ? run_lock_->get_run_nonce() : 0;
-  const bool is_other_run = summary && ((run_number != 0 && summary->run_number != run_number) ||
-                                        (run_nonce != 0 && summary->run_nonce != run_nonce));
-  if (!end_ && summary && !is_other_run && !are_job_files_mapped(summary->mapped_files)) {
-    end_session(SessionEnd::Reason::lacks_input_files);
-    end_->summary = *summary;
+  const std::uint64_t run_nonce = run_watch_ ? run_watch_->get_run_lock().get_run_nonce() : 0;
+  if ((run_number != 0 && summary->run_number != run_number) ||
+      (run_nonce != 0 && summary->run_nonce != run_nonce)) {
+    return on_other_run(source, *summary, run_number);
+  }
+  if (is_in_state<Probing, Joining, Serving>() && !are_job_files_mapped(summary->mapped_files)) {
+    return end_session(SessionEnd::Reason::lacks_input_files, {}, *summary);
+  }
+  if (run_watch_ && !check_directory(*summary)) {
     return;
   }
+  if (run_watch_ && node_.get_id() != NodeId::none) {
+    run_watch_->get_start_watch().on_writer_answer();
+  }
+  prober_.on_reply(source, summary);
+  if (!run_watch_ && job != nullptr && summary->run_nonce == job->get_run_nonce(run_number) &&
+      (!summary->result_parts.empty() || summary->run_end)) {
+    end_session(SessionEnd::Reason::end_reported, {}, *summary);
+  }
+}
+
+void RunSession::on_other_run(const Address& source, const RunSummary& summary,
+                              std::uint32_t own_run_number) {
+  if (summary.run_number < own_run_number && !summary.has_directory_member) {
+    tool_server_.add_superseded_members({source});
+  }
+  prober_.on_reply(source, std::nullopt);
+  if (!run_watch_ && summary.run_number > own_run_number) {
+    end_session(SessionEnd::Reason::superseded, {}, summary);
+  }
+}
+
+/// Ends the session, and returns false, if the run of `summary` does not use this process's directory.
+bool RunSession::check_directory(const RunSummary& summary) {
+  RunLock& run_lock = run_watch_->get_run_lock();
   // Such a run has nobody who could hold the lock or refresh the contact file.
-  if (summary && !is_other_run && !summary->has_directory_member && options_.is_original_directory) {
-    run_lock_->acquire_lock();
+  if (!summary.has_directory_member && options_.is_original_directory) {
+    run_lock.acquire_lock();
   }
   // An earlier answer would prove nothing, since the run may have ended meanwhile.
-  if (summary && !is_other_run && found_member_ && liveness_.is_contact_file_stale() &&
-      !run_lock_->is_verified()) {
-    return end_session(
+  if (found_member_ && run_watch_->get_liveness().is_contact_file_stale() && !run_lock.is_verified()) {
+    end_session(
         SessionEnd::Reason::join_refused,
         fmt::format("{} is not the directory that the running members write to, but seems to be a copy; "
                     "give their directory as --job-dir, or use --seed",
                     context_->get_directory().get_path().string()));
+    return false;
   }
-  if (summary && !is_other_run && node_.get_id() != NodeId::none) {
-    start_watch_.on_writer_answer();
-  }
-  if (is_other_run && summary->run_number < run_number && !summary->has_directory_member) {
-    tool_server_.add_superseded_members({source});
-  }
-  prober_.on_reply(source, is_other_run ? std::nullopt : summary);
-  if (!end_ && is_other_run && !directory_agent_ && summary->run_number > run_number) {
-    end_session(SessionEnd::Reason::superseded);
-    end_->summary = *summary;
-  } else if (!end_ && !directory_agent_ && job != nullptr && summary &&
-             summary->run_nonce == job->get_run_nonce(run_number) &&
-             (!summary->result_parts.empty() || summary->run_end)) {
-    end_session(SessionEnd::Reason::end_reported);
-    end_->summary = *summary;
-  }
+  return true;
 }
 
 /// A copy of the job directory names the live members and holds their token, but snapshots and logs that
 /// are written to it are lost. So a node joins only after it has verified its directory.
 void RunSession::join_found_member() {
-  if (run_lock_ && !run_lock_->is_verified()) {
-    run_lock_->start_verification();
+  if (run_watch_ && !run_watch_->get_run_lock().is_verified()) {
+    run_watch_->get_run_lock().start_verification();
   } else if (const auto member = std::exchange(found_member_, std::nullopt);
-             member && node_.get_id() == NodeId::none && !end_) {
-    has_started_node_ = true;
+             member && node_.get_id() == NodeId::none && is_in_state<Probing, Joining, Serving>()) {
+    if (is_in_state<Probing>()) {
+      enter_state(Joining{});
+    }
     node_.join_run({*member});
   }
 }
@@ -427,127 +450,98 @@ void RunSession::on_connection_refused(const Address& address) {
   node_.on_connection_refused(address);
   prober_.on_connection_refused(address);
   tool_server_.on_connection_refused(address);
-  if (directory_agent_) {
+  if (run_watch_) {
     // The peer may have exited because the job ended, which this node missed.
-    directory_agent_->request_pass();
+    run_watch_->request_pass();
   }
   loop_.schedule_poll();
 }
 
 void RunSession::on_observation(const DirectoryObservation& observation, Time now) {
-  const DirectoryState& state = observation.state;
-  // A foreign job.json alone must not end the run.
-  const bool is_directory_reused = are_different_lineages(state.get_fingerprints().job_id, options_.job_id) &&
-                                   std::ranges::count(state.run_nonces, run_lock_->get_run_nonce()) == 0;
-  if (state.result || is_directory_reused || state.run_number > options_.run_number ||
-      (state.run_number == options_.run_number && (state.run_end || state.has_mixed_run))) {
-    end_session(SessionEnd::Reason::superseded);
-    return;
-  }
-  if (node_.get_id() == NodeId::none) {
-    watch_liveness(observation, now);
-  } else {
-    liveness_ = {};
-    watch_start(state.contacts, now);
-    if (!node_.lacks_quorum()) {
-      outage_contacts_.reset();
-    } else if (state.contacts) {
-      outage_contacts_ = outage_contacts_.value_or(*state.contacts);
-    }
-    if (state.contacts && node_.needs_contacts()) {
-      node_.ping_contacts(state.contacts->addresses);
-      loop_.schedule_poll();
-    }
-  }
-}
-
-void RunSession::watch_liveness(const DirectoryObservation& observation, Time now) {
   const std::optional<RunContacts>& contacts = observation.state.contacts;
-  liveness_.observe_contacts(contacts, observation.read_time, now, prober_.get_last_answer_time());
-  if (observation.write_test) {
-    liveness_.observe_write_test(*observation.write_test);
-  }
-  if (liveness_.has_seen_refresh()) {
-    run_lock_->acquire_lock();  // Only a member refreshes the file.
-    loop_.schedule_poll();
-  }
-  if (contacts) {
+  const MemberStatus member = get_member_status();
+  if (member.id == NodeId::none && contacts) {
     prober_.set_contacts(contacts->addresses);
   }
-  if (liveness_.is_silent()) {
+  const std::optional<SessionEnd::Reason> reason =
+      run_watch_->judge_observation(observation, member,
+                                    {.are_all_absent = prober_.are_all_contacts_absent(),
+                                     .last_answer_time = prober_.get_last_answer_time()},
+                                    now);
+  if (run_watch_->get_liveness().is_silent()) {
     join_deadline_ = get_extended_join_deadline(join_deadline_, now, context_->get_settings().join_timeout);
   }
-  if (liveness_.is_dead(prober_.are_all_contacts_absent(), context_->get_settings().job.recovery_timeout)) {
-    end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
-                                                  : SessionEnd::Reason::run_silent);
-  } else if (prober_.are_all_contacts_absent() && run_lock_->has_found_no_holder() &&
-             liveness_.have_members_exited()) {
-    end_session(SessionEnd::Reason::members_exited);
-  } else if (!options_.is_established && liveness_.has_start_failed(options_.failed_start_count)) {
-    end_session(SessionEnd::Reason::start_failed);
+  if (reason) {
+    return end_session(*reason);
   }
-}
-
-void RunSession::watch_start(const std::optional<RunContacts>& contacts, Time now) {
-  start_watch_.observe_contacts(contacts, directory_agent_->is_writer(), now);
-  if (start_watch_.has_start_failed(now)) {
-    end_session(SessionEnd::Reason::start_failed);
-  } else if (start_watch_.must_ask_writer()) {
-    const ViewPointer view = node_.get_view();
-    transport_.send(view->find_member(get_contact_writer(*view))->process.address,
+  if (member.id != NodeId::none && run_watch_->get_start_watch().must_ask_writer()) {
+    transport_.send(member.view->find_member(get_contact_writer(*member.view))->process.address,
                     encode_request(0, SummaryRequest{}), Lane::control);
-    loop_.schedule_poll();
   }
+  if (member.id != NodeId::none && contacts && node_.needs_contacts()) {
+    node_.ping_contacts(contacts->addresses);
+  }
+  loop_.schedule_poll();
 }
 
 Time RunSession::poll() {
-  if (search_wait_deadline_) {
-    return poll_search_wait(*search_wait_deadline_);
+  if (const auto* founding = std::get_if<Founding>(&state_)) {
+    return poll_search_wait(founding->poll_deadline);
   }
-  if (end_) {
-    return is_lingering_ ? poll_lingering_node() : never;
+  if (has_ended()) {
+    return is_in_state<Lingering>() ? poll_lingering_node() : never;
   }
   const Time now = get_monotonic_time();
-  Time next_time = never;
+  update_identity();
   poll_signals();
   report_task_failures();
   if (found_member_) {
     join_found_member();
   }
-  if (has_started_node_) {
-    next_time = std::min(next_time, node_.poll());
+  Time next_time = std::min({poll_node(now), tool_server_.poll(now), memory_alerts_.poll(now),
+                             heap_trimmer_.poll(node_.get_replicas().size(), now), crash_counter_.poll(now),
+                             context_->get_workers().poll(now)});
+  reap_orphans(now);
+  if (!has_ended() && node_.get_id() != NodeId::none) {
+    next_time = std::min(next_time, snapshot_monitor_.poll(now));
+  }
+  transport_.flush();
+  peak_connection_count_ = std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
+  if (run_watch_ && !has_ended()) {
+    if (const std::optional<DirectoryObservation> observation = run_watch_->take_observation()) {
+      on_observation(*observation, now);
+    }
+    next_time = std::min(next_time, run_watch_->poll(get_member_status(), now));
+  }
+  check_state();
+  return next_time;
+}
+
+Time RunSession::poll_node(Time now) {
+  Time next_time = never;
+  if (is_in_state<Joining, Serving>()) {
+    next_time = node_.poll();
     update_identity();
   }
+  if (has_ended()) {
+    return never;
+  }
   const ViewPointer view = node_.get_view();
-  if (view && directory_agent_ && node_.get_job()->run_number != options_.run_number) {
+  if (view && run_watch_ && node_.get_job()->run_number != options_.run_number) {
     end_session(SessionEnd::Reason::superseded);  // The contact went on to its next run during the join.
   } else if (view && view->has_ended()) {
     end_session(SessionEnd::Reason::run_ended);
   } else if (std::optional<std::string> error = crash_counter_.get_undecided_error(now)) {
     fail_without_view(std::move(*error));
   } else if (const std::optional<NodeExit>& exit = node_.get_exit()) {
-    const bool is_interrupted = exit->reason == ExitReason::join_timeout && liveness_.is_silent();
+    const bool is_interrupted =
+        exit->reason == ExitReason::join_timeout && run_watch_ && run_watch_->get_liveness().is_silent();
     end_session(is_interrupted ? SessionEnd::Reason::join_interrupted : get_end_reason(exit->reason),
                 exit->message);
   } else if (node_.get_id() == NodeId::none) {
-    next_time = std::min(next_time, poll_joining(now));
-  } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
+    next_time = std::min(next_time, is_in_state<Serving>() ? poll_rejoining(now) : poll_joining(now));
+  } else if (std::exchange(std::get<Serving>(state_).published_epoch, view->epoch) != view->epoch) {
     on_view_change(*view);
-  }
-  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now),
-                        heap_trimmer_.poll(node_.get_replicas().size(), now), crash_counter_.poll(now),
-                        context_->get_workers().poll(now)});
-  reap_orphans(now);
-  if (!end_ && node_.get_id() != NodeId::none) {
-    next_time = std::min(next_time, snapshot_monitor_.poll(now));
-  }
-  transport_.flush();
-  peak_connection_count_ = std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
-  if (directory_agent_ && !end_) {
-    if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
-      on_observation(*observation, now);
-    }
-    next_time = std::min(next_time, directory_agent_->poll(node_, start_watch_, liveness_, now));
   }
   return next_time;
 }
@@ -574,8 +568,10 @@ void RunSession::publish_membership(ViewPointer view, JobDefinition job) {
 }
 
 void RunSession::on_view_change(const View& view) {
-  has_contacts_of_last_view_ = false;
-  start_watch_.on_view(view, node_.get_job()->settings, get_monotonic_time());
+  std::get<Serving>(state_).has_contacts_of_last_view = false;
+  if (run_watch_) {
+    run_watch_->get_start_watch().on_view(view, node_.get_job()->settings, get_monotonic_time());
+  }
   tool_server_.on_view_change();
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();
@@ -599,7 +595,7 @@ Time RunSession::poll_lingering_node() {
   const Time next_time = node_.poll();
   update_result_writer_role();
   if (node_.get_exit()) {
-    is_lingering_ = false;
+    enter_state(Ended{std::move(std::get<Lingering>(state_).end)});
     loop_.stop_running();
   }
   return next_time;
@@ -608,7 +604,7 @@ Time RunSession::poll_lingering_node() {
 void RunSession::poll_signals() {
   const bool is_interrupted = get_interrupt_count() > 0;
   const bool is_aborted = get_interrupt_count() > 1 && !context_->get_settings().is_quiet;
-  const bool may_be_member = has_started_node_ && !context_->get_search_constructor().is_pending();
+  const bool may_be_member = !is_in_state<Probing>() && !context_->get_search_constructor().is_pending();
   if (is_aborted || (!may_be_member && (is_interrupted || is_leave_requested()))) {
     end_session(SessionEnd::Reason::signal);
     return;
@@ -616,7 +612,9 @@ void RunSession::poll_signals() {
   if (is_interrupted) {
     node_.cancel_rejoin_delay();  // Only a member can suspend the job.
   }
-  if (is_interrupted && node_.get_id() != NodeId::none && !std::exchange(has_requested_suspension_, true)) {
+  if (auto* serving = std::get_if<Serving>(&state_);
+      serving != nullptr && is_interrupted && node_.get_id() != NodeId::none &&
+      !std::exchange(serving->has_requested_suspension, true)) {
     node_.request_end(RunState::suspended, has_reached_time_limit() ? time_limit_cause : interrupt_cause);
   }
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
@@ -624,62 +622,95 @@ void RunSession::poll_signals() {
   }
 }
 
-Time RunSession::poll_joining(Time now) {
-  if (prober_.is_token_rejected()) {
-    first_token_rejection_time_ = std::min(first_token_rejection_time_, now);
+/// Another job may have taken the ports of crashed contacts. Only a later refresh shows that they are alive.
+bool RunSession::is_token_rejected(Time now) {
+  auto* const probing = std::get_if<Probing>(&state_);
+  if (probing == nullptr || !prober_.is_token_rejected()) {
+    return false;
   }
-  // Another job may have taken the ports of crashed contacts. Only a later refresh shows that they are alive.
-  const bool is_token_rejected =
-      prober_.is_token_rejected() &&
-      (!directory_agent_ || liveness_.was_refreshed_after(first_token_rejection_time_));
+  probing->first_token_rejection_time = std::min(probing->first_token_rejection_time, now);
+  return !run_watch_ || run_watch_->get_liveness().was_refreshed_after(probing->first_token_rejection_time);
+}
+
+Time RunSession::poll_joining(Time now) {
+  const Duration join_timeout = context_->get_settings().join_timeout;
   if (const Time progress_time = std::max(node_.get_download_progress_time(), construction_time_);
       progress_time != Time{}) {
-    join_deadline_ = std::max(join_deadline_, progress_time + context_->get_settings().join_timeout);
+    join_deadline_ = std::max(join_deadline_, progress_time + join_timeout);
   }
-  const Time deadline = last_node_id_ != NodeId::none ? never : join_deadline_;
-  const bool has_been_reachable = last_node_id_ != NodeId::none || options_.previous_address;
-  if (!directory_agent_ && last_node_id_ != NodeId::none &&
-      !std::exchange(has_contacts_of_last_view_, true)) {
-    std::mt19937_64 random_generator(generate_random_number());
-    prober_.set_contacts(sample_successor_contacts(*node_.get_view(), random_generator));
-  }
-  if (prober_.get_reachability_error() && !has_been_reachable) {
+  if (prober_.get_reachability_error() && !options_.previous_address) {
     end_session(SessionEnd::Reason::join_refused, *prober_.get_reachability_error());
-  } else if (is_token_rejected && !has_started_node_) {
+  } else if (is_token_rejected(now)) {
     end_session(SessionEnd::Reason::join_refused, prober_.get_last_failure());
-  } else if (now >= deadline) {
-    const std::optional<std::string>& write_error = liveness_.get_write_error();
+  } else if (now >= join_deadline_) {
+    const std::optional<std::string> write_error =
+        run_watch_ ? run_watch_->get_liveness().get_write_error() : std::nullopt;
     const std::string failure = write_error
                                     ? fmt::format("the contact file may be out of date: {}", *write_error)
                                     : prober_.get_last_failure();
     end_session(SessionEnd::Reason::join_timeout,
                 fmt::format("no member admitted this node within --join-timeout-s {:g}{}",
-                            to_seconds(context_->get_settings().join_timeout),
-                            failure.empty() ? "" : fmt::format(" ({})", failure)));
+                            to_seconds(join_timeout), failure.empty() ? "" : fmt::format(" ({})", failure)));
   }
-  return std::min(deadline, prober_.poll(now));
+  return std::min(join_deadline_, prober_.poll(now));
 }
 
-void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
-  if (!end_) {
-    end_ = {.reason = reason,
-            .cause = std::move(cause),
-            .last_node_id = last_node_id_,
-            .statistics = collect_statistics(),
-            .view = node_.get_view(),
-            .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
-            .has_logged_requests = snapshot_store_.get_client_log().has_records(),
-            .liveness = reason == SessionEnd::Reason::join_interrupted ? liveness_ : RunLiveness{},
-            .remaining_join_time =
-                options_.remaining_join_time ? join_deadline_ - get_monotonic_time() : Duration{}};
-    if (reason == SessionEnd::Reason::quorum_lost) {
-      end_->liveness.record_quorum_loss(outage_contacts_);
-    }
-    is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();
-    tool_server_.on_view_change();
-    update_result_writer_role();
-    loop_.stop_running();
+/// The node has a timeout of its own.
+Time RunSession::poll_rejoining(Time now) {
+  if (!run_watch_ && !std::exchange(std::get<Serving>(state_).has_contacts_of_last_view, true)) {
+    std::mt19937_64 random_generator(generate_random_number());
+    prober_.set_contacts(sample_successor_contacts(*node_.get_view(), random_generator));
   }
+  return prober_.poll(now);
+}
+
+/// Only the first call has an effect.
+void RunSession::end_session(SessionEnd::Reason reason, std::string cause, RunSummary summary) {
+  if (has_ended()) {
+    return;
+  }
+  SessionEnd end{.reason = reason,
+                 .cause = std::move(cause),
+                 .last_node_id = last_node_id_,
+                 .statistics = collect_statistics(),
+                 .view = node_.get_view(),
+                 .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
+                 .summary = std::move(summary),
+                 .has_logged_requests = snapshot_store_.get_client_log().has_records(),
+                 .liveness = run_watch_ ? run_watch_->make_final_liveness(reason) : RunLiveness{},
+                 .remaining_join_time =
+                     options_.remaining_join_time ? join_deadline_ - get_monotonic_time() : Duration{}};
+  if (reason == SessionEnd::Reason::run_ended && !node_.get_exit()) {
+    enter_state(Lingering{std::move(end)});
+  } else {
+    enter_state(Ended{std::move(end)});
+  }
+  tool_server_.on_view_change();
+  update_result_writer_role();
+  loop_.stop_running();
+}
+
+const SessionEnd& RunSession::get_end() const {
+  const auto* const lingering = std::get_if<Lingering>(&state_);
+  return lingering != nullptr ? lingering->end : std::get<Ended>(state_).end;
+}
+
+void RunSession::enter_state(State state) {
+  check_invariant(state.index() > state_.index(), "a session never returns to an earlier state");
+  state_ = std::move(state);
+  check_state();
+}
+
+void RunSession::check_state() const {
+  const bool has_had_id = last_node_id_ != NodeId::none;
+  check_invariant(!is_in_state<Founding, Probing>() || node_.get_view() == nullptr,
+                  "a node has no view before it has founded the run or has asked for admission");
+  check_invariant(!is_in_state<Founding, Probing, Joining>() || !has_had_id,
+                  "a session with an id is serving");
+  check_invariant(!is_in_state<Serving>() || (has_had_id && node_.get_view() != nullptr),
+                  "a serving session has had an id, and keeps its latest view");
+  check_invariant(!is_in_state<Lingering>() || get_end().view->has_ended(),
+                  "a session lingers only after a view has ended the run");
 }
 
 }  // namespace lifeline::detail

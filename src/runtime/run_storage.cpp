@@ -1,7 +1,6 @@
 #include "runtime/run_storage.hpp"
 
 #include <algorithm>
-#include <thread>
 
 #include "os/backoff.hpp"
 #include "os/system.hpp"
@@ -30,17 +29,15 @@ DirectoryState wait_for_stored_end(const JobDirectory& directory, std::uint32_t 
     if (state.result || state.run_end || state.run_number > run_number || get_monotonic_time() >= deadline) {
       return state;
     }
-    std::this_thread::sleep_for(backoff.take_delay());
+    get_platform().sleep_for(backoff.take_delay());
   }
 }
 
 }  // namespace
 
 FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t run_number)
-    : thread_([this, &directory, run_number](const std::stop_token& stop_token) {
-        std::unique_lock lock(mutex_);
-        while (!stop_signal_.wait_for(lock, stop_token, contact_refresh_interval / 2,
-                                      [&] { return stop_token.stop_requested(); })) {
+    : thread_([this, &directory, run_number] {
+        while (!wait_for_stop(contact_refresh_interval / 2)) {
           try {
             directory.write_contacts(run_number,
                                      {.refresh_unix_time_ns = get_unix_time_ns(), .start_age_ms = 0});
@@ -49,6 +46,18 @@ FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t 
           }
         }
       }) {}
+
+FounderHeartbeat::~FounderHeartbeat() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = true;
+  has_changed_.notify_all();
+}
+
+bool FounderHeartbeat::wait_for_stop(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  return get_platform().wait_until(has_changed_, lock, get_monotonic_time() + timeout,
+                                   [this] { return is_stopping_; });
+}
 
 bool confirm_result(const JobDirectory& directory, std::uint32_t run_number) {
   try {

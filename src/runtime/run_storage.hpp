@@ -3,8 +3,8 @@
 
 #include <condition_variable>
 #include <optional>
-#include <thread>
 
+#include "os/platform.hpp"
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
@@ -14,11 +14,17 @@ namespace lifeline::detail {
 class FounderHeartbeat {
  public:
   FounderHeartbeat(const JobDirectory& directory, std::uint32_t run_number);
+  ~FounderHeartbeat();
+  FounderHeartbeat(const FounderHeartbeat&) = delete;
+  FounderHeartbeat& operator=(const FounderHeartbeat&) = delete;
 
  private:
+  bool wait_for_stop(Duration timeout);
+
   std::mutex mutex_;
-  std::condition_variable_any stop_signal_;
-  std::jthread thread_;
+  std::condition_variable has_changed_;
+  bool is_stopping_ = false;
+  JoiningThread thread_;
 };
 
 /// R210: syncs the name of result.json, and returns whether each later run will find it before it starts.

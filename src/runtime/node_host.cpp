@@ -1,0 +1,37 @@
+#include "runtime/node_host.hpp"
+
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+
+NodeHost::NodeHost(NodeSettings settings, std::string program_fingerprint)
+    : settings_(std::move(settings)),
+      directory_(settings_.job_directory, settings_.is_job_directory_temporary),
+      fingerprints_{.program = std::move(program_fingerprint),
+                    .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : "",
+                    .invocation = settings_.invocation} {}
+
+void NodeHost::bind_to_job(const JobDefinition& job) {
+  fingerprints_.problem = job.fingerprints.problem;
+  fingerprints_.job_id = job.fingerprints.job_id;
+}
+
+DirectoryState NodeHost::read_directory_state() {
+  if (!settings_.is_job_directory_current()) {
+    if (earlier_result_fingerprint_.empty()) {
+      earlier_result_fingerprint_ = directory_.read_result_fingerprint();
+    }
+    return {.result = directory_.read_private_result(fingerprints_.job_id, earlier_result_fingerprint_)};
+  }
+  DirectoryState state = directory_.read_state();
+  directory_.check_fingerprints(state, fingerprints_);
+  return state;
+}
+
+ResultDocument NodeHost::record_result(ResultDocument document) const {
+  return settings_.is_job_directory_current()
+             ? directory_.record_result(std::move(document))
+             : directory_.record_private_result(std::move(document), earlier_result_fingerprint_);
+}
+
+}  // namespace lifeline::detail
