@@ -362,24 +362,26 @@ void rename_file(const std::filesystem::path& source, const std::filesystem::pat
   publish_directory_changes(source.parent_path());
 }
 
-void remove_file(const std::filesystem::path& path) {
-  if (get_file_system().remove_file(path) != 0 && errno != ENOENT && errno != ENOTDIR) {
-    throw_file_error("remove", path);
+// NOLINTNEXTLINE(misc-no-recursion)
+void remove_files(const std::filesystem::path& path) {
+  // Another process may add a name meanwhile.
+  constexpr unsigned max_attempt_count = 4;
+  for (unsigned attempt_count = 1;
+       get_file_system().remove_file(path) != 0 && errno != ENOENT && errno != ENOTDIR; ++attempt_count) {
+    if ((errno != ENOTEMPTY && errno != EEXIST) || attempt_count == max_attempt_count) {
+      throw_file_error("remove", path);
+    }
+    for (const std::string& name : list_directory(path)) {
+      remove_files(path / name);
+    }
   }
 }
 
-// NOLINTNEXTLINE(misc-no-recursion)
 void discard_files(const std::filesystem::path& path) {
-  FileSystem& file_system = get_file_system();
-  if (file_system.remove_file(path) == 0 || (errno != ENOTEMPTY && errno != EEXIST)) {
-    return;
+  try {
+    remove_files(path);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
   }
-  std::vector<std::string> names;
-  file_system.list_names(path, names);
-  for (const std::string& name : names) {
-    discard_files(path / name);
-  }
-  file_system.remove_file(path);
 }
 
 void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target) {

@@ -108,10 +108,10 @@ bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode
 
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 
-/// Does nothing if `path` is absent.
-void remove_file(const std::filesystem::path& path);
+/// Removes a file, or a directory with its contents. Does nothing if `path` is absent.
+void remove_files(const std::filesystem::path& path);
 
-/// Removes a file, or a directory with its contents, as far as that succeeds. Reports no error.
+/// Like remove_files, but reports no error.
 void discard_files(const std::filesystem::path& path);
 
 /// Makes `target` a hard link to `source`, unless `target` exists.

@@ -107,9 +107,10 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});
   if (claimed_state.has_damaged_result) {
-    directory.rename_damaged_result(run_number);
-  } else if (claimed_state.result) {
-    directory.delete_result();
+    directory.keep_damaged_result(run_number);
+  }
+  if (claimed_state.has_damaged_result || claimed_state.result) {
+    directory.restrict_to_run(run_number).delete_result();
   }
   return warnings;
 }

@@ -283,6 +283,9 @@ class NodeProcess {
     } catch (const SupersededError&) {
       return std::nullopt;
     } catch (const UnreadableJobError& error) {
+      if (is_superseded(run_number)) {
+        return std::nullopt;  // A later run may have deleted the files that this one has looked for.
+      }
       directory_.delete_run_nonces(run_number);  // The rest of a transfer may bring a run with this number.
       directory_.write_run_end(run_number, {.kind = RunEndKind::unreadable, .cause = error.what()});
       throw;

@@ -263,17 +263,21 @@ void JobDirectory::check_run_is_unmixed(std::uint32_t run_number) const {
   }
 }
 
+void JobDirectory::check_fence() const {
+  if (writer_run_number_) {
+    check_run_is_latest(*writer_run_number_);
+  }
+}
+
+std::string JobDirectory::get_pending_prefix() const {
+  return writer_run_number_ ? fmt::format("{}{}-", pending_prefix, *writer_run_number_) : ".";
+}
+
 /// R65: the writer creates its pending file and then looks for a successor. A successor creates its run and
 /// then removes the pending files. So the rename either precedes the successor's reads, or fails.
 bool JobDirectory::write_job_file(const std::filesystem::path& path, std::string_view contents,
                                   WriteOptions options, bool may_replace) const {
-  const auto check_fence = [this] {
-    if (writer_run_number_) {
-      check_run_is_latest(*writer_run_number_);
-    }
-  };
-  const TemporaryFile file(
-      path, writer_run_number_ ? fmt::format("{}{}-", pending_prefix, *writer_run_number_) : ".");
+  const TemporaryFile file(path, get_pending_prefix());
   bool is_written = true;
   try {
     file.write_contents(contents, options);
@@ -351,9 +355,21 @@ std::vector<std::uint32_t> JobDirectory::list_run_numbers() const {
   return run_numbers;
 }
 
+/// job.json is read after the listing, so it may name a run that has begun in between.
+DirectoryState JobDirectory::read_unchecked_state() const {
+  for (std::uint32_t missing_run_number = 0;;) {
+    DirectoryState state = read_files_once();
+    const std::uint32_t recorded_run_number = state.description ? state.description->run_number : 0;
+    if (recorded_run_number <= std::max(state.run_number, missing_run_number)) {
+      return state;
+    }
+    missing_run_number = recorded_run_number;
+  }
+}
+
 /// Thousands of nodes repeat this, so it opens only the files that the listings show. A listing may miss a
 /// file that is being replaced.
-DirectoryState JobDirectory::read_unchecked_state() const {
+DirectoryState JobDirectory::read_files_once() const {
   const auto read_recorded_job = [this] {
     return parse_job_description(read_file_if_present(get_description_path()).value_or(""));
   };
@@ -451,7 +467,7 @@ std::optional<JobDescription> JobDirectory::read_description() const {
 }
 
 void JobDirectory::write_description(const JobDescription& description) const {
-  const bool is_durable = description.run_number != 1 || !description.snapshots.empty();
+  const bool is_durable = !is_temporary_ || description.run_number != 1 || !description.snapshots.empty();
   replace_job_file(get_description_path(), format_job_description(description), {.is_durable = is_durable});
   if (is_durable) {
     sync_path(path_);
@@ -485,7 +501,7 @@ bool JobDirectory::claim_run(std::uint32_t run_number) const {
       std::from_chars(name.data() + pending_prefix.size(), name.data() + name.size(), writer_run_number);
     }
     if (writer_run_number < run_number) {
-      remove_file(path_ / name);
+      remove_files(path_ / name);
     }
   }
   return true;
@@ -512,7 +528,7 @@ std::vector<std::uint64_t> JobDirectory::list_run_nonces(std::uint32_t run_numbe
 
 void JobDirectory::delete_run_nonces(std::uint32_t run_number) const {
   for (const std::uint64_t nonce : list_run_nonces(run_number)) {
-    remove_file(get_nonce_path(run_number, nonce));
+    remove_files(get_nonce_path(run_number, nonce));
   }
 }
 
@@ -645,18 +661,29 @@ ResultDocument JobDirectory::write_result(
   std::optional<ResultDocument> existing =
       write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing,
                           [this](const auto&... arguments) { return write_job_file(arguments...); });
-  if (!existing && !is_temporary_) {
+  if (!is_temporary_) {  // The writer of an existing file may have died before this.
     sync_path(path_);
   }
   return std::move(existing ? *existing : document);
 }
 
+/// R65: the file moves into a pending directory, which a successor removes like a pending file. So a late
+/// deletion fails, and cannot hit the result of a later run.
 void JobDirectory::delete_result() const {
-  remove_file(path_ / result_name);
+  const TemporaryFile pending_directory(get_result_path(), get_pending_prefix());
+  create_directory_exclusively(pending_directory.get_path());
+  check_fence();
+  const std::filesystem::path path = pending_directory.get_path() / result_name;
+  if (get_file_system().rename_file(get_result_path(), path) != 0 && errno != ENOENT) {
+    throw std::system_error(errno, std::generic_category(), "cannot remove " + get_result_path().string());
+  }
+  sync_path(path_);
+  discard_files(path);
+  check_fence();
 }
 
-void JobDirectory::rename_damaged_result(std::uint32_t run_number) const {
-  rename_file(get_result_path(), get_run_path(run_number) / "damaged-result.json");
+void JobDirectory::keep_damaged_result(std::uint32_t run_number) const {
+  replace_with_link(get_run_path(run_number) / "damaged-result.json", get_result_path());
 }
 
 std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const DirectoryState& state) {

@@ -130,7 +130,7 @@ class JobDirectory {
   /// SnapshotCatalog::check_directory.
   JobDescription record_job(const JobDescription& description, BytesView problem) const;
   [[nodiscard]] std::optional<JobDescription> read_description() const;
-  /// Durable, except at the start of the first run, which has nothing to lose.
+  /// Durable, except at the start of a job in a temporary directory.
   void write_description(const JobDescription& description) const;
 
   /// Returns that of `state`, or else that of the only problem file, or else an empty string.
@@ -188,11 +188,15 @@ class JobDirectory {
   /// Like record_result, with read_private_result().
   ResultDocument record_private_result(ResultDocument document, const std::string& earlier_fingerprint) const;
 
+  /// Has the fence of restrict_to_run.
   void delete_result() const;
-  /// Keeps the file in the directory of `run_number`.
-  void rename_damaged_result(std::uint32_t run_number) const;
+  /// Links result.json into the directory of `run_number`.
+  void keep_damaged_result(std::uint32_t run_number) const;
 
  private:
+  [[nodiscard]] DirectoryState read_files_once() const;
+  void check_fence() const;
+  [[nodiscard]] std::string get_pending_prefix() const;
   ResultDocument write_result(ResultDocument document,
                               const std::function<std::optional<ResultDocument>()>& read_own_result) const;
   /// Writes a file that all runs share, with the fence of restrict_to_run. Returns false if the file exists,

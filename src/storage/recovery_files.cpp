@@ -116,11 +116,11 @@ std::uint32_t RecoveryFiles::delete_covered_logs(std::uint32_t run_number,
     const fs::path run_path = directory_->get_run_path(run);
     for (const LogFileName& name : list_log_files(run_path)) {
       if (SnapshotName{run, name.covering_snapshot} <= oldest_snapshot) {
-        remove_file(run_path / format_log_file_name(name));
+        remove_files(run_path / format_log_file_name(name));
       }
     }
     if (run < oldest_snapshot.run_number) {
-      remove_file(run_path / replay_plan_name);
+      remove_files(run_path / replay_plan_name);
       delete_stored_journals(*directory_, run);
     }
   }

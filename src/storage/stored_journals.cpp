@@ -224,7 +224,7 @@ StoredJournals read_stored_journals(const JobDirectory& directory, const JobDesc
 
 void delete_stored_journals(const JobDirectory& directory, std::uint32_t run_number) {
   const fs::path run_path = directory.get_run_path(run_number);
-  remove_file(run_path / replay_name);
+  remove_files(run_path / replay_name);
   for (const std::uint64_t number : list_numbered_entries(run_path, directory_prefix)) {
     discard_files(get_records_path(run_path, SnapshotId(number)));
   }

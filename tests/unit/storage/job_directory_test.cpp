@@ -96,7 +96,8 @@ TEST_F(JobDirectoryTest, DamagedFilesOtherThanTheResultCountAsAbsentAndAreRepair
     if (*contents != '\0') {
       EXPECT_THAT([&] { static_cast<void>(directory.read_state()); },
                   ThrowsMessage<std::runtime_error>(HasSubstr("result.json is damaged")));
-      directory.rename_damaged_result(1);
+      directory.keep_damaged_result(1);
+      directory.delete_result();
     }
     const DirectoryState state = directory.read_state();
     EXPECT_FALSE(state.contacts || state.run_end || state.description || state.result) << contents;
