@@ -1,0 +1,49 @@
+#include "succession/model_run.hpp"
+
+#include <algorithm>
+
+#include "os/system.hpp"
+
+namespace lifeline::detail::succession {
+
+ModelMember* ModelRun::find_member(NodeId id) {
+  const auto member = std::ranges::find(members, id, &ModelMember::id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+NodeId ModelRun::add_member(const Address& address, const SimulatedProcess& process) {
+  const NodeId id{view ? to_number(view->last_node_id) + 1 : 1};
+  members.push_back(
+      {.id = id, .address = address, .process = &process, .last_quorum_time = get_monotonic_time()});
+  update_view();
+  return id;
+}
+
+void ModelRun::end_run(RunState final_state, bool may_continue) {
+  if (outcome.state == RunState::running) {
+    outcome = {.state = final_state, .text = SharedBytes(Bytes("42")), .may_continue = may_continue};
+    update_view();
+  }
+}
+
+void ModelRun::update_view() {
+  View next_view = view ? *view : View{};
+  ++next_view.epoch;
+  next_view.outcome = outcome;
+  next_view.members.clear();
+  next_view.voters.clear();
+  for (const ModelMember& member : members) {
+    next_view.members.push_back({.id = member.id, .process = {.address = member.address}});
+    next_view.voters.push_back(member.id);
+    next_view.last_node_id = std::max(next_view.last_node_id, member.id);
+  }
+  view = std::make_shared<const View>(std::move(next_view));
+}
+
+bool World::can_reach(const SimulatedProcess& sender, const SimulatedProcess& recipient) const {
+  return isolated_processes.contains(sender.index) == isolated_processes.contains(recipient.index) &&
+         (recipient.is_dead ? !silent_processes.contains(recipient.index)
+                            : recipient.resume_time <= get_monotonic_time());
+}
+
+}  // namespace lifeline::detail::succession

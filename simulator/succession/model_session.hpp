@@ -1,0 +1,51 @@
+#pragma once
+
+#include "runtime/run_watch.hpp"
+#include "succession/model_host.hpp"
+#include "succession/model_worker.hpp"
+
+namespace lifeline::detail::succession {
+
+/// Like RunSession, with the same RunWatch and DiskSnapshotStore, but with a ModelRun in place of the node
+/// and its network.
+class ModelSession final : public Session {
+ public:
+  ModelSession(ModelHost& host, SessionOptions options);
+
+  bool wait_for_search(const JobDefinition& job, const RestoredState& state,
+                       const std::function<bool()>& is_superseded) override;
+  void found_run(JobDefinition job, RestoredState state) override;
+  SessionEnd run_node() override;
+  void close_session() override;
+  ResultExchange& get_result_exchange() override { return result_exchange_; }
+  [[nodiscard]] const Address& get_address() const override { return host_->get_address(); }
+
+ private:
+  using Verdict = std::optional<SessionEnd::Reason>;
+
+  void wait_for_step();
+  void enter_run(std::shared_ptr<ModelRun> run);
+  Verdict poll_member(ModelMember& member);
+  void poll_joiner();
+  void probe_contact(const Address& address);
+  Verdict poll_directory();
+  [[nodiscard]] bool is_responsive(const ModelMember& member) const;
+  [[nodiscard]] bool has_quorum(const ModelRun& run) const;
+  [[nodiscard]] MemberStatus get_member_status() const;
+  void store_result();
+
+  ModelHost* host_;
+  World* world_;
+  SessionOptions options_;
+  DiskSnapshotStore store_;
+  RunWatch watch_;
+  ResultExchange result_exchange_;
+  std::vector<Address> contacts_;
+  ContactStatus contact_status_;
+  std::shared_ptr<ModelRun> run_;
+  std::optional<ModelWorker> worker_;
+  NodeId id_ = NodeId::none;  ///< The latest one.
+  bool must_store_result_ = false;
+};
+
+}  // namespace lifeline::detail::succession
