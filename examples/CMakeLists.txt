@@ -7,6 +7,7 @@ lifeline_add_program(queens_solutions NO_INSTALL SOURCES queens_solutions.cpp DE
 lifeline_add_program(lattice_protein NO_INSTALL SOURCES lattice_protein.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lattice_animals NO_INSTALL SOURCES lattice_animals.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lattice_animals_recursive NO_INSTALL SOURCES lattice_animals_recursive.cpp DEPENDS lifeline_headers)
+lifeline_add_program(lattice_gas NO_INSTALL SOURCES lattice_gas.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(sliding_puzzle NO_INSTALL SOURCES sliding_puzzle.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(self_avoiding_walks NO_INSTALL SOURCES self_avoiding_walks.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(shortest_tour NO_INSTALL SOURCES shortest_tour.cpp DEPENDS lifeline::lifeline)

@@ -9,6 +9,7 @@ Python_add_library(python_native MODULE WITH_SOABI
   native/enumeration.cpp
   native/float_maximization.cpp
   native/float_minimization.cpp
+  native/fold.cpp
   native/integer_maximization.cpp
   native/integer_minimization.cpp
   native/module.cpp

@@ -58,6 +58,19 @@ bool decide_recursively(const Space& space, typename Space::State& state) {
   return is_found;
 }
 
+template <typename Space>
+concept FoldedSpace = requires { &Space::get_initial_value; };
+
+template <typename Space>
+[[gnu::flatten]] typename Space::Value fold_recursively(const Space& space, typename Space::State& state) {
+  const auto operation = lifeline::detail::get_fold_operation(space, state);
+  typename Space::Value total = space.get_initial_value(state);
+  for (typename Space::State child; space.make_next_child(state, child);) {
+    operation.combine(total, fold_recursively(space, child));
+  }
+  return lifeline::detail::finish_fold(operation, total);
+}
+
 /// Returns text that the skeleton's JSON result must contain.
 template <typename Space>
 std::string run_recursion(const Space& space) {
@@ -66,6 +79,8 @@ std::string run_recursion(const Space& space) {
     int best_value = INT_MAX;
     minimize_recursively(space, state, best_value);
     return fmt::format(":{},", best_value);
+  } else if constexpr (FoldedSpace<Space>) {
+    return fmt::format("{}", fold_recursively(space, state));
   } else if constexpr (lifeline::DecisionSpace<Space>) {
     return fmt::format("{}", decide_recursively(space, state));
   } else {

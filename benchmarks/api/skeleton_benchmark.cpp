@@ -8,6 +8,7 @@
 #include <ctime>
 #include <thread>
 
+#include "../../examples/lattice_gas.hpp"
 #include "move_spaces.hpp"
 #include "object_access/worker_access.hpp"
 #include "recursions.hpp"
@@ -20,6 +21,29 @@ using namespace lifeline::detail;
 
 constexpr int repeat_count = 9;
 
+/// The cheapest possible states.
+struct FibonacciTree {
+  int index = 36;
+
+  using Value = std::uint64_t;
+
+  struct State {
+    int index = 0;
+    int child_count = 0;
+  };
+
+  [[nodiscard]] State make_root() const { return {index}; }
+  static Value get_initial_value(const State& state) { return state.index == 1 ? 1 : 0; }
+
+  static bool make_next_child(State& parent, State& child) {
+    if (parent.index < 2 || parent.child_count == 2) {
+      return false;
+    }
+    child = {parent.index - ++parent.child_count};
+    return true;
+  }
+};
+
 template <typename Space>
 struct Problem {
   Space space;
@@ -29,6 +53,8 @@ struct Problem {
       return BranchAndBound(space);
     } else if constexpr (DecisionSpace<Space>) {
       return Decision(space);
+    } else if constexpr (FoldedSpace<Space>) {
+      return Fold(space);
     } else {
       return Enumeration(space);
     }
@@ -108,5 +134,7 @@ int main(int argc, char** argv) {
   benchmark.compare_with_recursion("coloring", ColoringMoves::make_instance(70));
   benchmark.compare_with_recursion("tour", TourMoves::make_instance(18, 0));
   benchmark.compare_with_recursion("tour, slower bound", TourMoves::make_instance(16, 12));
+  benchmark.compare_with_recursion("fold, lattice gas", LatticeGas::make_grid(7, 6));
+  benchmark.compare_with_recursion("fold, Fibonacci", FibonacciTree());
   return benchmark.has_failed ? 1 : 0;
 }

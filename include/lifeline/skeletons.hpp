@@ -5,3 +5,4 @@
 #include "lifeline/skeletons/branch_and_bound.hpp"
 #include "lifeline/skeletons/decision.hpp"
 #include "lifeline/skeletons/enumeration.hpp"
+#include "lifeline/skeletons/fold.hpp"

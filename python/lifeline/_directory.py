@@ -58,7 +58,7 @@ class JobDirectory:
         if not isinstance(search, (PythonSearch, Solver)):
             raise TypeError(
                 "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
-                f"Clique, Knapsack or Ising, got {search!r}"
+                f"Fold, Clique, Knapsack or Ising, got {search!r}"
             )
         if isinstance(process_state, str):
             raise TypeError(f"process_state must be a list of names, got the string {process_state!r}")

@@ -38,6 +38,9 @@ METHOD_NAMES = (
     "get_proven_bound",
     "find_initial_solution",
     "evaluate_witness",
+    "get_initial_value",
+    "combine_values",
+    "finish_value",
 )
 
 

@@ -65,6 +65,19 @@ class Enumeration(Tree):
         return "enumeration"
 
 
+class Fold(Tree):
+    """Computes the value of each state from those of its children, and returns that of the root."""
+
+    @abc.abstractmethod
+    def get_initial_value(self, state: Any, /) -> Any:
+        """Return the value into which those of the children are combined, which is all that a leaf has."""
+
+    def _get_kind(self) -> str:
+        if hasattr(self, "get_cost"):
+            raise TypeError("a Fold cannot have `get_cost`, because its `get_key` memoizes values")
+        return "fold"
+
+
 class WitnessTree(Tree):
     def get_witness(self, state: Any, /) -> Any:
         """Return the description of a solution that the result shows. The default is its state."""

@@ -18,6 +18,7 @@ ProgramPointer make_program(const std::string& kind) {
       {"rounds", make_rounds_program},
       {"enumeration", make_enumeration_program},
       {"decision", make_decision_program},
+      {"fold", make_fold_program},
       {"minimize-float", make_optimization_program<double, false>},
       {"maximize-float", make_optimization_program<double, true>},
       {"minimize-int", make_optimization_program<std::int64_t, false>},

@@ -44,6 +44,7 @@ ProgramPointer make_search_program();
 ProgramPointer make_rounds_program();
 ProgramPointer make_enumeration_program();
 ProgramPointer make_decision_program();
+ProgramPointer make_fold_program();
 
 /// A file of its own instantiates each of these, so that they compile in parallel.
 template <typename Number, bool IsMaximized>

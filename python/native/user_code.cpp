@@ -106,6 +106,9 @@ void load_methods(const std::string& definition) try {
              .get_proven_bound = find_method("get_proven_bound"),
              .find_initial_solution = find_method("find_initial_solution"),
              .evaluate_witness = find_method("evaluate_witness"),
+             .get_initial_value = find_method("get_initial_value"),
+             .combine_values = find_method("combine_values"),
+             .finish_value = find_method("finish_value"),
              .preserves_spawn_order = members["preserves_spawn_order"].cast<bool>(),
              .takes_threshold = members["takes_threshold"].cast<bool>()};
 } catch (const py::error_already_set& error) {

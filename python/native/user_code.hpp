@@ -52,6 +52,7 @@ struct Methods {
   py::handle make_root, execute, get_priority, set_up, set_up_next_round, report;
   py::handle make_children, get_key, get_cost, visit, get_solution, is_solution, get_witness;
   py::handle get_value, get_bound, get_proven_bound, find_initial_solution, evaluate_witness;
+  py::handle get_initial_value, combine_values, finish_value;
   bool preserves_spawn_order = false;
   bool takes_threshold = false;
 };

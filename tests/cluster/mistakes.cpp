@@ -22,6 +22,7 @@ using lifeline::Arguments, lifeline::Decoder, lifeline::Encoder, lifeline::Setup
 #define CONSTRUCTED(Skeleton, ...) DEFINE_CASE(: ChildSpace, Type().make_search(), \
   auto make_search() const { return lifeline::Skeleton(*this); } __VA_ARGS__)
 #define DECISION(...) DEFINE_CASE(: ChildSpace, sizeof(lifeline::Decision<Type>), __VA_ARGS__)
+#define FOLD(...) DEFINE_CASE(: ChildSpace, sizeof(lifeline::Fold<Type>), __VA_ARGS__)
 #define MOVES(...) DEFINE_CASE(: MoveSpace, sizeof(lifeline::BranchAndBound<Type>), __VA_ARGS__)
 #define ACCUMULATOR(...) DEFINE_CASE(, lifeline::GlobalRef<lifeline::Accumulator<Type>>("name").add(context, 1), \
   int count; void combine(const Type&); __VA_ARGS__)
@@ -183,6 +184,17 @@ DECISION(private: int get_key(const State&) const;)        // error: `get_key` m
 DECISION(int get_key(const State&) const;)
 DECISION(int get_key(const State&) const; int get_cost() const;) // error: `get_cost` must
 DECISION(bool make_next_child(State&, State) const;)       // error: must take both the parent and the child as `State&`
+#define INITIAL_VALUE static Value get_initial_value(const State&);
+#define FOLD_OPERATION(...) FOLD(INITIAL_VALUE struct Operation { __VA_ARGS__ }; static Operation get_operation(const State&);)
+FOLD(INITIAL_VALUE std::optional<int> get_key(const State&) const;)
+FOLD(double get_initial_value(const State&) const;)        // error: `Value get_initial_value(const State&) const`
+FOLD(INITIAL_VALUE Counter get_operation(const State&);)   // error: `get_operation` must
+FOLD(INITIAL_VALUE int get_key(const State&) const; int get_cost(const State&) const;) // error: a Fold cannot have `get_cost`
+FOLD_OPERATION(void combine(Value&, const Value&) const; Value finish(Value) const;)
+FOLD_OPERATION(void combine(Value, Value) const;)          // error: `void combine(Value& total, Value value) const`
+FOLD_OPERATION(Value combine(Value&, Value) const;)        // error: `void combine(Value& total, Value value) const`
+FOLD_OPERATION(void combine(Value&, Value) const; Value finish(Value);) // error: `finish` must
+FOLD_OPERATION(void combine(Value&, Value) const; void finish(Value&) const;) // error: `finish` must
 OPTIMIZATION(Solution find_initial_solution() const; double get_display_value(Value) const;)
 OPTIMIZATION(Value get_proven_bound(const State&) const; std::optional<Value> evaluate_witness(int) const;)
 CONSTRUCTED(BranchAndBound, Solution find_initial_solution();)            // error: `find_initial_solution` must

@@ -43,6 +43,7 @@ class WorkerSpace : public Space {
   LIFELINE_PASS_WORKER(get_bound)
   LIFELINE_PASS_WORKER(get_value)
   LIFELINE_PASS_WORKER(get_witness)
+  LIFELINE_PASS_WORKER(get_initial_value)
 
  private:
   ThreadWorkers workers_;
@@ -65,6 +66,7 @@ consteval bool check_worker_parameters() {
         requires LIFELINE_COPIES_WORKER(make_next_child, state, state) || LIFELINE_COPIES_WORKER(make_cursor, state) ||
             LIFELINE_COPIES_WORKER(is_solution, state) || LIFELINE_COPIES_WORKER(get_bound, state) ||
             LIFELINE_COPIES_WORKER(get_value, state) || LIFELINE_COPIES_WORKER(get_witness, state) ||
+            LIFELINE_COPIES_WORKER(get_initial_value, state) ||
             requires(typename Space::Result& result) { requires LIFELINE_COPIES_WORKER(visit, state, result); } ||
             requires(typename Space::Value value) { requires LIFELINE_COPIES_WORKER(make_next_child, state, state, value); }; })
   LIFELINE_REQUIRE("the parent, child, cursor, move or result that a member of a space changes must be a reference",

@@ -2,6 +2,7 @@ lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cp
                   user_state_test.cpp worker_space_test.cpp
                   DEPENDS lifeline_program)
 lifeline_add_test(bounds_test SOURCES bounds_test.cpp DEPENDS lifeline_program)
+lifeline_add_test(fold_test SOURCES fold_test.cpp DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
 lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_program
@@ -14,3 +15,4 @@ lifeline_add_program(lifeline-move-search NO_INSTALL SOURCES move_search.cpp DEP
 lifeline_add_program(lifeline-dominance-search NO_INSTALL SOURCES dominance_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-slow-bound-search NO_INSTALL SOURCES slow_bound_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(frontier-search NO_INSTALL SOURCES frontier_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(fold-search NO_INSTALL SOURCES fold_search.cpp DEPENDS lifeline::lifeline)
