@@ -126,8 +126,10 @@ def test_sample_keeps_the_stored_updates_of_clients(cluster, monkeypatch, sample
     assert result["journal"] == ["first", "0", "2000"]
 
 
-def test_job_of_release_0_3_completes_its_solution_file(cluster):
-    unpack_archive(cluster, "version-3-solutions.tar.gz")
+@pytest.mark.parametrize("version", [3, 4])
+def test_sample_completes_its_solution_file(cluster, version):
+    """The job of version 4 was killed, so its partial file has lines beyond the snapshot."""
+    unpack_archive(cluster, f"version-{version}-solutions.tar.gz")
     project = Project(cluster, cluster.directory / "project")
     project.run_tool("restart", "--accept-build").assert_exit_code(0)
     project.assert_resumed(*project.get_arguments())
