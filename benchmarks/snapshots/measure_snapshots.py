@@ -152,6 +152,18 @@ def measure_cost(cluster: Cluster, scale: float) -> None:
     state.finish_job(nodes, timeout_s=600)
 
 
+def measure_increments(cluster: Cluster, scale: float) -> None:
+    """A table of 200 MB on 3 nodes that does not change."""
+    state = StateSearch(cluster, int(200_000 * scale), 1000)
+    nodes = state.start_job(3, "--snapshot-interval-s", 0)
+    for _ in range(6):
+        seconds = take_snapshot(cluster)
+        written_size = sum(path.stat().st_size for path in state.list_snapshots()[-1].glob("node-*"))
+        size = get_snapshot_size(state)
+        print(f"wrote {written_size / MEGABYTE:.2f} of {size / MEGABYTE:.0f} MB in {seconds:.2f} s")
+    state.finish_job(nodes, timeout_s=600)
+
+
 def measure_leave(cluster: Cluster, scale: float) -> None:
     """Half of 6 nodes, with 1 GiB of objects in the replicas of each, get their notice while tasks insert."""
     state = StateSearch(cluster, int(2 * 2**30 * scale) // LARGE_VALUE_SIZE, LARGE_VALUE_SIZE)
@@ -170,6 +182,7 @@ CASES: dict[str, Callable[[Cluster, float], None]] = {
     "late-notice": measure_late_notice,
     "restore": measure_restore,
     "cost": measure_cost,
+    "increments": measure_increments,
     "leave": measure_leave,
 }
 

@@ -67,8 +67,19 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   StoredSnapshot snapshot{.state = make_restored_state(run_count_, manifest)};
   for (const SavedShard& shard : manifest.shards) {
     snapshot.pieces[shard.id] = read_pieces(shard);
+    for (const FileExtent& extent : shard.extents) {
+      snapshot.files.emplace(extent.snapshot, extent.writer);
+      check_property(
+          !latest_snapshot_.files.contains({extent.snapshot, extent.writer}) || latest_snapshot_id_ == 0,
+          "snapshot", "snapshot {} shares a file with its predecessor", to_number(manifest.id));
+    }
   }
-  sections_.erase(sections_.begin(), sections_.upper_bound(manifest.id));
+  std::erase_if(sections_, [&](const auto& entry) {
+    const auto has_file = [&](const StoredSnapshot& kept) {
+      return std::ranges::count(std::views::keys(kept.files), entry.first) > 0;
+    };
+    return entry.first < manifest.id && !has_file(snapshot) && !has_file(latest_snapshot_);
+  });
   previous_snapshot_ = std::exchange(latest_snapshot_, std::move(snapshot));
   latest_snapshot_id_ = manifest.id;
   std::erase_if(records_, [&previous = previous_snapshot_.state.snapshot](const StoredRecord& stored) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/event_queue.hpp"
@@ -27,6 +28,7 @@ struct DiskConditions {
 struct StoredSnapshot {
   RestoredState state;
   std::map<ShardId, std::vector<Bytes>> pieces;
+  std::set<std::pair<SnapshotId, NodeId>> files;  ///< Those that its extents name.
 };
 
 /// The durable content of the job directory. It outlives the runs.

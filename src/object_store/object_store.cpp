@@ -62,6 +62,10 @@ class StoreCapture final : public CopyableCapture<StoreCapture> {
     for (std::size_t object_count = 0; group_index_ < groups_->size() && piece.size() < piece_bytes &&
                                        object_count < max_piece_object_count;) {
       const auto& [group, pages] = (*groups_)[group_index_];
+      // The pieces of a large table then stay the same while other groups change, so snapshots reuse them.
+      if (page_index_ == 0 && slot_index_ == 0 && pages.size() > 1 && !piece.empty()) {
+        break;
+      }
       if (const std::optional<StoredObject> object = pages[page_index_]->read_slot(slot_index_)) {
         ++object_count;
         Encoder(piece).write(CapturedObject{group, object->id_high, object->id_low, object->is_watched,

@@ -220,6 +220,8 @@ void ShardSaver::on_receipt(const Sender& sender, const CaptureReceipt& receipt)
   }
   if (sender.id != context_.get_self()) {
     context_.trace_branch("remote_capture_receipt_accepted");
+  } else {
+    storage_.confirm_shard(receipt.shard);
   }
   primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
                          .sequence = to_number(snapshot_),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "snapshots/segment_writers.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -53,18 +55,26 @@ void StorageClient::on_view() {
     drop_requests<ManifestWrite>();
     open_request_ = {};
     pending_section_bytes_ = 0;
-    needs_sync_ = is_permit_requested_ = false;
+    needs_sync_ = has_unsynced_local_sections_ = is_permit_requested_ = false;
     permit_issuer_ = NodeId::none;
     written_shards_.clear();
+    unconfirmed_pieces_.clear();
   }
+  piece_index_.on_view(view);
   choose_writer();
   if (const ShardConfig* shard = load_ ? view.find_shard(load_->shard) : nullptr;
       shard == nullptr || shard->loader != context_.get_self()) {
     drop_requests<ShardRead>();
     load_.reset();
   }
-  for (auto& [id, request] : requests_) {
-    if (view.find_member(request.recipient) == nullptr && writer_ != NodeId::none &&
+  redirect_requests();
+}
+
+// The local server may complete a request at once, which erases it.
+void StorageClient::redirect_requests() {
+  for (auto next = requests_.begin(); next != requests_.end() && writer_ != NodeId::none;) {
+    auto& [id, request] = *next++;
+    if (context_.get_view().find_member(request.recipient) == nullptr &&
         !std::holds_alternative<ShardRead>(request.operation)) {
       context_.trace_branch("storage_request_redirected");
       request.recipient = writer_;
@@ -197,8 +207,26 @@ void StorageClient::begin_shard(ShardId shard) {
 }
 
 void StorageClient::append_piece(Bytes piece) {
+  if (piece.size() < PieceIndex::min_piece_size) {
+    return append_to_section(std::move(piece));
+  }
+  ShardWrite& write = *shard_write_;
+  const PieceHash hash = hash_piece(piece);
+  write.large_pieces.emplace_back(hash, write.shard.extents.size());
+  write.has_open_section = false;
+  if (const std::optional<FileExtent> extent =
+          piece_index_.find_extent(write.shard.shard, hash, piece.size())) {
+    context_.trace_branch("stored_piece_reused");
+    write.shard.extents.push_back(*extent);
+  } else {
+    append_to_section(std::move(piece));
+    write.has_open_section = false;
+  }
+}
+
+void StorageClient::append_to_section(Bytes piece) {
   auto& sections = std::get<SectionWrite>(open_request_.operation).sections;
-  if (open_request_.targets.empty() || open_request_.targets.back().write != shard_write_) {
+  if (!std::exchange(shard_write_->has_open_section, true) || sections.empty()) {
     sections.push_back({.shard = shard_write_->shard.shard});
     open_request_.targets.push_back({.write = shard_write_, .index = shard_write_->shard.extents.size()});
     shard_write_->shard.extents.emplace_back();
@@ -216,8 +244,18 @@ void StorageClient::end_shard() {
 
 void StorageClient::complete_shard(ShardWrite& write) {
   if (write.is_ended && write.pending_count == 0) {
+    PieceIndex::Extents& pieces = unconfirmed_pieces_[write.shard.shard] = {};
+    for (const auto& [hash, extent_index] : write.large_pieces) {
+      pieces.emplace(hash, write.shard.extents[extent_index]);
+    }
     written_shards_.push_back({.shard = write.shard.shard, .extents = merge_extents(write.shard.extents)});
     context_.wake_at(context_.get_time());
+  }
+}
+
+void StorageClient::confirm_shard(ShardId shard) {
+  if (auto entry = unconfirmed_pieces_.extract(shard)) {
+    piece_index_.add_shard(shard, std::move(entry.mapped()));
   }
 }
 
@@ -227,19 +265,31 @@ void StorageClient::sync_shards() {
 }
 
 void StorageClient::submit_sections() {
-  const bool is_full = open_request_.byte_count >= piece_bytes;
-  if (is_full ? !acquire_permit() : !needs_sync_) {
+  if (open_request_.byte_count >= piece_bytes) {
+    if (!acquire_permit()) {
+      return;
+    }
+    has_unsynced_local_sections_ |= writer_ == context_.get_self();
+    submit_open_request(writer_, false);
+  }
+  if (!std::exchange(needs_sync_, false)) {
     return;
   }
-  if (!open_request_.targets.empty()) {
-    std::get<SectionWrite>(open_request_.operation).snapshot = snapshot_;
-    open_request_.recipient = writer_;
-    pending_section_bytes_ += open_request_.byte_count;
-    submit_request(std::exchange(open_request_, {}));
+  const NodeId segment_writer = find_segment_writer(context_);
+  submit_open_request(segment_writer == NodeId::none ? writer_ : segment_writer, true);
+  if (std::exchange(has_unsynced_local_sections_, false)) {
+    server_.request_sync();
   }
-  if (std::exchange(needs_sync_, false)) {
-    writer_ == context_.get_self() ? server_.request_sync() : release_permit();
-  }
+  release_permit();
+}
+
+void StorageClient::submit_open_request(NodeId recipient, bool is_last) {
+  auto& write = std::get<SectionWrite>(open_request_.operation);
+  write.snapshot = snapshot_;
+  write.is_last = is_last;
+  open_request_.recipient = recipient;
+  pending_section_bytes_ += open_request_.byte_count;
+  submit_request(std::exchange(open_request_, {}));
 }
 
 bool StorageClient::acquire_permit() {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "membership/failure_detector.hpp"
+#include "snapshots/piece_index.hpp"
 #include "snapshots/storage_server.hpp"
 
 namespace lifeline::detail {
@@ -44,6 +45,9 @@ class StorageClient final : public ClientLog {
   /// Whether the caller must pause before it appends another piece.
   [[nodiscard]] bool is_congested() const;
 
+  /// The manifest will name the extents that this node has written for `shard`, so later snapshots may too.
+  void confirm_shard(ShardId shard);
+
   std::vector<WrittenShard> take_written_shards() { return std::exchange(written_shards_, {}); }
 
   /// The writer publishes the running snapshot, and reports the outcome to the coordinator.
@@ -58,7 +62,9 @@ class StorageClient final : public ClientLog {
 
  private:
   struct ShardWrite {
-    WrittenShard shard;  ///< Has one extent for each section.
+    WrittenShard shard;                                           ///< Has one extent for each section.
+    std::vector<std::pair<PieceHash, std::size_t>> large_pieces;  ///< The hash, and the extent's index.
+    bool has_open_section = false;
     std::size_t pending_count = 0;
     bool is_ended = false;
   };
@@ -93,6 +99,7 @@ class StorageClient final : public ClientLog {
   };
 
   void choose_writer();
+  void redirect_requests();
   StorageRequestId submit_request(PendingRequest request);
   void send_request(StorageRequestId id, PendingRequest& request);
   template <typename Operation>
@@ -102,7 +109,9 @@ class StorageClient final : public ClientLog {
   void on_probe_reply(const Sender& sender, const StorageProbeReply& reply);
   void send_probes();
 
+  void append_to_section(Bytes piece);
   void submit_sections();
+  void submit_open_request(NodeId recipient, bool is_last);
   [[nodiscard]] bool acquire_permit();
   void release_permit();
   void complete_shard(ShardWrite& write);
@@ -124,9 +133,12 @@ class StorageClient final : public ClientLog {
   PendingRequest open_request_;  ///< Collects sections.
   std::size_t pending_section_bytes_ = 0;
   bool needs_sync_ = false;
+  bool has_unsynced_local_sections_ = false;
   NodeId permit_issuer_ = NodeId::none;  ///< See PermitChange.
   bool is_permit_requested_ = false;
   std::vector<WrittenShard> written_shards_;
+  std::map<ShardId, PieceIndex::Extents> unconfirmed_pieces_;
+  PieceIndex piece_index_;
 
   std::deque<ClientLogRecord> queued_records_;
   std::deque<LogBatch> log_batches_;  ///< The first is not durable.

@@ -22,6 +22,7 @@ struct ShardSection {
 struct SectionWrite {
   SnapshotId snapshot = 0;
   std::vector<ShardSection> sections;
+  bool is_last = false;  ///< The sender has no further section for now. A segment writer may delay the sync.
 };
 
 /// A sender needs one of the server's few permits for more than a piece of sections, so that a snapshot fills

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "snapshots/segment_writers.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -42,6 +43,9 @@ void StorageServer::on_view() {
       store_->begin_snapshot(snapshot_, view.has_seed_member() ? estimate_snapshot_size(view) / 4 * 5 : 0);
     }
   }
+  awaited_senders_ =
+      snapshot_ != 0 && store_ != nullptr ? list_segment_senders(context_) : std::set<NodeId>();
+  std::erase_if(awaited_senders_, [this](NodeId id) { return finished_senders_.contains(id); });
   const auto has_departed = [&](NodeId id) { return view.find_member(id) == nullptr; };
   std::erase_if(senders_, [&](const auto& entry) { return has_departed(entry.first); });
   std::erase_if(permit_holders_, has_departed);
@@ -69,6 +73,14 @@ void StorageServer::execute_local_request(StorageRequestId id, StorageOperation 
 void StorageServer::request_sync() {
   needs_sync_ = true;
   submit_sections();
+}
+
+// The wait costs no time, since the snapshot needs the sections of those senders too.
+void StorageServer::finish_sender(NodeId sender) {
+  finished_senders_.insert(sender);
+  awaited_senders_.erase(sender);
+  sync_deadline_ = std::min(sync_deadline_, context_.get_time() + context_.get_settings().lease / 8);
+  context_.wake_at(context_.get_time());
 }
 
 bool StorageServer::has_queued_local_write() const {
@@ -118,12 +130,18 @@ void StorageServer::send_reply(NodeId recipient, StorageReply reply) {
 }
 
 void StorageServer::execute_operation(RequestKey key, SectionWrite write) {
-  if (write.snapshot != snapshot_ || has_failed_ || write.sections.empty()) {
+  if (write.snapshot != snapshot_ || has_failed_) {
     return;
+  }
+  if (write.is_last) {
+    finish_sender(key.sender);
+  }
+  if (write.sections.empty()) {
+    return send_reply(key.sender, {.id = key.id});
   }
   if (key.sender != context_.get_self()) {
     context_.trace_branch("remote_sections_written");
-    needs_sync_ = true;
+    needs_sync_ |= !write.is_last;
   }
   queued_writes_.push_back({.key = key, .sections = std::move(write.sections)});
   // Further requests of the same batch of messages share the sync.
@@ -214,6 +232,10 @@ void StorageServer::complete_section(const StoreCompletion& completion) {
 
 // One sync runs at a time, and the next covers all sections that have arrived meanwhile.
 void StorageServer::submit_sections() {
+  if (sync_deadline_ != never && (awaited_senders_.empty() || context_.is_due(sync_deadline_))) {
+    sync_deadline_ = never;
+    needs_sync_ = true;
+  }
   while (true) {
     const bool is_write_open =
         !begun_writes_.empty() && begun_writes_.back().begun_count < begun_writes_.back().sections.size();
@@ -234,7 +256,8 @@ void StorageServer::submit_sections() {
         {.run_id = context_.get_view().run_id, .snapshot = snapshot_, .shard = section.shard},
         context_.get_self(), std::exchange(section.pieces, {}));
   }
-  if (syncing_count_ == 0 && std::exchange(needs_sync_, false)) {
+  if (syncing_count_ == 0 && std::exchange(needs_sync_, false) && unsynced_count_ > 0) {
+    context_.trace_branch("sections_synced");
     syncing_count_ = unsynced_count_;
     store_->sync_sections();
   }
@@ -253,7 +276,8 @@ void StorageServer::reset_writes() {
   begun_writes_.clear();
   unsynced_count_ = syncing_count_ = 0;
   needs_sync_ = is_writing_manifest_ = false;
-  stall_deadline_ = never;
+  finished_senders_.clear();
+  sync_deadline_ = stall_deadline_ = never;
 }
 
 // Slowness never fails a snapshot, but a store that hangs would keep every later one from starting.

@@ -32,7 +32,8 @@ class StorageServer {
   void on_view();
   void poll();
 
-  /// Executes a request of this node. Its sections are synced only after request_sync(), or with others.
+  /// Executes a request of this node. Its sections are synced only after request_sync() or a last write, or
+  /// with others.
   void execute_local_request(StorageRequestId id, StorageOperation operation);
   void request_sync();
   [[nodiscard]] bool has_queued_local_write() const;
@@ -84,6 +85,7 @@ class StorageServer {
 
   void process_completions();
   void complete_section(const StoreCompletion& completion);
+  void finish_sender(NodeId sender);
   void grant_permits();
   void submit_sections();
   void fail_snapshot(std::string error);
@@ -109,6 +111,9 @@ class StorageServer {
   std::size_t unsynced_count_ = 0;  ///< The sections in the store that have not completed.
   std::size_t syncing_count_ = 0;   ///< Those of them that precede the latest call of sync_shards().
   bool needs_sync_ = false;
+  std::set<NodeId> awaited_senders_;
+  std::set<NodeId> finished_senders_;
+  Time sync_deadline_ = never;  ///< Set while a sync waits for `awaited_senders_`.
   bool is_writing_manifest_ = false;
   std::uint64_t progress_count_ = 0;
   Time stall_deadline_ = never;

@@ -92,12 +92,18 @@ class DiskSnapshotStore::Writer {
   void write_manifest(const SnapshotManifest& manifest) {
     const std::optional<std::string> error = capture_error([&] {
       check_run_is_own();
+      if (!has_synced_run_) {
+        files_.sync_run(run_number_, problem_fingerprint_);
+        has_synced_run_ = true;
+      }
       files_.publish_snapshot(run_number_, manifest, problem_fingerprint_);
     });
     add_completion({.kind = StoreCompletion::Kind::manifest, .snapshot = manifest.id, .error = error});
     if (!error) {  // The next snapshot repeats a failed deletion.
-      capture_error(
-          [&] { first_log_run_number_ = files_.delete_covered_logs(run_number_, first_log_run_number_); });
+      capture_error([&] {
+        files_.get_catalog().delete_failed_snapshots({run_number_, manifest.id});
+        first_log_run_number_ = files_.delete_covered_logs(run_number_, first_log_run_number_);
+      });
     }
   }
 
@@ -233,6 +239,7 @@ class DiskSnapshotStore::Writer {
   std::uint64_t size_ = 0;
   std::uint64_t synced_size_ = 0;
   std::uint64_t completed_size_ = 0;
+  bool has_synced_run_ = false;
   SnapshotId cleaned_snapshot_ = 0;  ///< The failed snapshots before it are deleted.
   std::vector<StoreCompletion> unsynced_sections_;
   std::optional<std::string> error_;

@@ -95,11 +95,15 @@ void RecoveryFiles::record_start(JobDescription description, std::uint32_t run_n
   catalog_.record_choice(std::move(description), run_number, point);
 }
 
+void RecoveryFiles::sync_run(std::uint32_t run_number, const std::string& problem_fingerprint) const {
+  sync_log_index(directory_->get_run_path(run_number));
+  directory_->sync_job(problem_fingerprint);
+}
+
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                                      const std::string& problem_fingerprint) const {
   directory_->check_run_is_unmixed(run_number);
-  sync_log_index(directory_->get_run_path(run_number));  // And the name of the snapshot's directory.
-  directory_->sync_job(problem_fingerprint);
+  sync_path(directory_->get_run_path(run_number));  // The name of the snapshot's directory.
   write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
   catalog_.add_snapshot({run_number, manifest.id});
   directory_->check_run_is_latest(run_number);

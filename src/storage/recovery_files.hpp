@@ -56,6 +56,9 @@ class RecoveryFiles {
   /// Like SnapshotCatalog::record_choice, and stores the run's log index and replay plan.
   void record_start(JobDescription description, std::uint32_t run_number, const RestartPoint& point) const;
 
+  /// Syncs the files that a run needs beside a snapshot. Call it before a process's first publish_snapshot().
+  void sync_run(std::uint32_t run_number, const std::string& problem_fingerprint) const;
+
   /// Makes the snapshot durable, and adds it to the catalog. Throws std::runtime_error
   /// if the file of a shard is missing, and SupersededError if a founder may have missed the snapshot (R210).
   void publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,

@@ -249,7 +249,13 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
       throw;
     }
   }
-  delete_snapshots({first_displaced, snapshots.end()});
+  for (const SnapshotName displaced : std::ranges::subrange(first_displaced, snapshots.end())) {
+    if (displaced.run_number == snapshot.run_number) {
+      discard_files(get_snapshot_path(displaced) / manifest_name);
+    } else {
+      delete_snapshots({displaced});
+    }
+  }
 }
 
 void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {

@@ -58,8 +58,8 @@ class SnapshotCatalog {
   void record_choice(JobDescription description, std::uint32_t run_number,
                      const SnapshotChoice& choice) const;
 
-  /// Lists a snapshot whose manifest is durable, and deletes those that it displaces. Does nothing in a
-  /// superseded run.
+  /// Lists a snapshot whose manifest is durable, and deletes those that it displaces. Those of the same
+  /// run only lose their manifest, and so await delete_failed_snapshots(). Does nothing in a superseded run.
   void add_snapshot(SnapshotName snapshot) const;
 
   /// Deletes the snapshots of the same run before `snapshot` that have no manifest.

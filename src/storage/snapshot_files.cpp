@@ -1,8 +1,10 @@
 #include "storage/snapshot_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 #include <system_error>
 
 #include "lifeline/detail/codec.hpp"
@@ -24,6 +26,29 @@ fs::path get_extent_path(const fs::path& snapshot_path, SnapshotId snapshot, con
   return extent.snapshot == snapshot ? get_node_file_path(snapshot_path, extent.writer)
                                      : snapshot_path / fmt::format("base-{}-{}", to_number(extent.snapshot),
                                                                    to_number(extent.writer));
+}
+
+/// Gives the snapshot its own names for the files of earlier ones, so that it outlives their deletion. Throws
+/// if one is missing or truncated; the next snapshots then reuse nothing (R215).
+void link_base_files(const fs::path& snapshot_path, const SnapshotManifest& manifest) {
+  std::map<std::pair<SnapshotId, NodeId>, FileExtent> last_extents;
+  for (const SavedShard& shard : manifest.shards) {
+    for (const FileExtent& extent : shard.extents) {
+      if (extent.snapshot != manifest.id) {
+        FileExtent& last_extent = last_extents[{extent.snapshot, extent.writer}];
+        last_extent = extent.offset >= last_extent.offset ? extent : last_extent;
+      }
+    }
+  }
+  const SnapshotId base = manifest.id - 2;
+  for (const FileExtent& extent : std::views::values(last_extents)) {
+    const fs::path source =
+        get_extent_path(get_snapshot_path(snapshot_path.parent_path(), base), base, extent);
+    if (FileDescriptor(source, O_RDONLY).read_size() < extent.offset + extent.size) {
+      throw std::runtime_error(fmt::format("{} is truncated", source.string()));
+    }
+    link_unless_present(source, get_extent_path(snapshot_path, manifest.id, extent));
+  }
 }
 
 /// Calls `parse` and adds the file's name to a DecodeError.
@@ -60,6 +85,7 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
       }
     }
   }
+  link_base_files(snapshot_path, manifest);
   sync_path(snapshot_path);
   const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
                                    encode(served_key_version.load())};

@@ -1,6 +1,7 @@
 // The files of one snapshot, which docs/snapshots.md specifies.
 //
 //   node-ID     the sections that this node wrote, each with the format of a record file
+//   base-K-ID   a hard link to node-ID of the earlier snapshot K, some of whose sections are still current
 //   manifest    names the extents of every shard
 //   suspect-I   a node could not load shard I, so a founder verifies it
 #pragma once
