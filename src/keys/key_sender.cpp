@@ -20,6 +20,9 @@ constexpr Duration extra_flight_interval = std::chrono::milliseconds(20);
 constexpr Duration min_interval_per_block = std::chrono::microseconds(20);
 constexpr std::size_t free_block_count = 16;
 
+/// Equals what RecordKeeper keeps in the task shard, so a silent node pauses no search with few keys.
+constexpr std::size_t max_overdue_bytes = std::size_t{1} << 20U;
+
 }  // namespace
 
 KeySender::KeySender(MemberContext& context, Messenger& messenger, Workers& workers,
@@ -121,7 +124,28 @@ std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after,
   return blocks;
 }
 
-void KeySender::poll(Report& report, bool is_paused) {
+// The window alone would let the fast partitions run ahead, until it holds only blocks for the slowest one.
+// Those can stem from minutes of work, for which no checkpoint commits (R42), and which a leave or a crash
+// repeats.
+bool KeySender::is_backlogged() const {
+  if (unacknowledged_bytes_ >= window_bytes_) {
+    return true;
+  }
+  const Time overdue_time = context_.get_time() - (2 * context_.get_settings().checkpoint_interval);
+  std::size_t overdue_bytes = 0;
+  for (auto entry = flights_.begin(); entry != flights_.end() && entry->second.start_time <= overdue_time;
+       ++entry) {
+    overdue_bytes += entry->second.unacknowledged_bytes;
+  }
+  // On congested links, a checkpoint keeps no record.
+  const bool is_checkpoint_blocked = overdue_bytes > (flow_control_.is_congested() ? 0 : max_overdue_bytes);
+  if (is_checkpoint_blocked) {
+    context_.trace_branch("overdue_keys_pause_workers");
+  }
+  return is_checkpoint_blocked;
+}
+
+void KeySender::poll(Report& report, const std::set<NodeId>& paused_nodes) {
   collect_records();
   if (is_empty()) {
     return;
@@ -130,7 +154,7 @@ void KeySender::poll(Report& report, bool is_paused) {
     report.needs_key_pool = pool_requester_.is_request_due();
     return;
   }
-  if (is_paused) {
+  if (paused_nodes.contains(context_.get_self())) {
     context_.trace_branch("key_flights_paused");
     return;
   }
@@ -146,7 +170,7 @@ void KeySender::poll(Report& report, bool is_paused) {
     }
     job = job->result ? routing_jobs_.erase(job) : std::next(job);
   }
-  streams_.poll();
+  streams_.poll(paused_nodes);
 }
 
 bool KeySender::is_flight_due() {
@@ -182,8 +206,10 @@ void KeySender::start_flight() {
   check_invariant(byte_count > 0, "a block of key records is not empty");
   queued_bytes_ -= byte_count;
   buffer_bytes_ += byte_count;
-  flights_[id] = {
-      .last_ticket = id + blocks.size() - 1, .unacknowledged_bytes = byte_count, .buffer_bytes = byte_count};
+  flights_[id] = {.last_ticket = id + blocks.size() - 1,
+                  .start_time = context_.get_time(),
+                  .unacknowledged_bytes = byte_count,
+                  .buffer_bytes = byte_count};
   last_flight_time_ = context_.get_time();
   start_routing(id, std::move(blocks));
 }

@@ -25,8 +25,8 @@ class KeySender {
 
   void on_view();
 
-  /// With `is_paused`, it only collects records.
-  void poll(Report& report, bool is_paused);
+  /// No block travels from or to a node in `paused_nodes`.
+  void poll(Report& report, const std::set<NodeId>& paused_nodes);
 
   // SpawnTracker describes these.
   Ticket collect_records();
@@ -38,11 +38,12 @@ class KeySender {
   [[nodiscard]] bool is_empty() const { return flights_.empty() && queued_blocks_.empty(); }
 
   /// Whether the workers must pause, because the partitions do not keep up.
-  [[nodiscard]] bool is_backlogged() const { return unacknowledged_bytes_ >= window_bytes_; }
+  [[nodiscard]] bool is_backlogged() const;
 
  private:
   struct Flight {
     Ticket last_ticket = 0;
+    Time start_time{};
     std::size_t unacknowledged_bytes = 0;
     std::size_t buffer_bytes = 0;  ///< The memory that any of its blocks keeps allocated.
   };

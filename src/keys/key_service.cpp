@@ -48,9 +48,9 @@ KeyService::KeyService(MemberContext& context, Messenger& messenger, Replication
 void KeyService::on_view() {
   const View& view = context_.get_view();
   sender_.on_view();
-  has_priority_copy_ = !find_priority_copy_nodes(view).empty();
-  has_urgent_handover_ = has_urgent_handover(view);
-  yields_to_handover_ &= has_urgent_handover_;
+  priority_copy_nodes_ = find_priority_copy_nodes(view);
+  urgent_copy_nodes_ = find_urgent_copy_nodes(view);
+  yields_to_handover_ &= !urgent_copy_nodes_.empty();
   has_unavailable_partition_ = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
     return shard.kind == ShardKind::keys && shard.replicas.empty();
   });
@@ -100,14 +100,14 @@ void KeyService::receive_batches(NodeId sender, KeyData data) {
 
 void KeyService::poll(Report& report) {
   // R53: keys cross every link, and each causes log entries, so they would take most of the capacity that the
-  // leavers' copies need within the notice.
-  yields_to_handover_ |=
-      has_urgent_handover_ && messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
-  sender_.poll(report, has_priority_copy_ || yields_to_handover_);
+  // leavers' copies need within the notice. The other nodes continue until their windows are full.
+  yields_to_handover_ |= !urgent_copy_nodes_.empty() &&
+                         messenger_.get_flow_control().get_delivery_time() >= saturated_delivery_time;
+  sender_.poll(report, yields_to_handover_ ? urgent_copy_nodes_ : priority_copy_nodes_);
   if (servers_.empty()) {
     return;
   }
-  if (yields_to_handover_) {
+  if (is_paused()) {
     context_.trace_branch("keys_yield_to_handover");
     return;
   }
@@ -116,6 +116,10 @@ void KeyService::poll(Report& report) {
   }
   send_receipts();
   release_tasks();
+}
+
+bool KeyService::is_paused() const {
+  return yields_to_handover_ && urgent_copy_nodes_.contains(context_.get_self());
 }
 
 void KeyService::send_receipts() {
@@ -162,7 +166,7 @@ void KeyService::release_tasks() {
 
 bool KeyService::release_surplus(ShardId thief) {
   bool is_released = false;
-  if (!is_supplied_ || yields_to_handover_) {
+  if (!is_supplied_ || is_paused()) {
     return false;
   }
   visit_in_turn(servers_, last_released_partition_, [&](PartitionServer& server) {

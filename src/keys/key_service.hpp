@@ -33,10 +33,12 @@ class KeyService final : public SpawnTracker {
   bool release_surplus(ShardId thief);
 
   [[nodiscard]] bool is_backlogged() const { return sender_.is_backlogged(); }
+  [[nodiscard]] bool has_unacknowledged_records() const { return !sender_.is_empty(); }
 
  private:
   void on_key_data(const Sender& sender, KeyData data);
   void receive_batches(NodeId sender, KeyData data);
+  [[nodiscard]] bool is_paused() const;
   void send_receipts();
   void release_tasks();
 
@@ -51,9 +53,9 @@ class KeyService final : public SpawnTracker {
   std::set<NodeId> senders_due_receipts_;
   bool has_unavailable_partition_ = false;
   bool is_supplied_ = false;  ///< Whether the workers needed no further release in the latest poll.
-  bool has_priority_copy_ = false;
-  bool has_urgent_handover_ = false;
-  bool yields_to_handover_ = false;  ///< From the first sign of saturated links until those copies end.
+  std::set<NodeId> priority_copy_nodes_;
+  std::set<NodeId> urgent_copy_nodes_;  ///< They include `priority_copy_nodes_`.
+  bool yields_to_handover_ = false;  ///< From the first sign of saturated links until the urgent copies end.
   ShardId last_released_partition_ = ShardId::none;
 };
 

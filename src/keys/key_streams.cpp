@@ -97,10 +97,10 @@ void KeyStreams::clear() {
   unsent_partitions_.clear();
 }
 
-void KeyStreams::poll() {
+void KeyStreams::poll(const std::set<NodeId>& paused_nodes) {
   for (auto entry = unsent_partitions_.begin();
        entry != unsent_partitions_.end() && !budget_.is_exhausted(context_);) {
-    if (!messenger_.has_indirect_capacity(entry->first)) {
+    if (paused_nodes.contains(entry->first) || !messenger_.has_indirect_capacity(entry->first)) {
       ++entry;
       continue;
     }
@@ -113,23 +113,39 @@ void KeyStreams::poll() {
   }
 }
 
+/// Sends the blocks of the oldest flights first, since a checkpoint waits for all earlier records (R42).
 void KeyStreams::send_blocks(NodeId primary) {
-  std::set<ShardId>& partitions = unsent_partitions_.at(primary);
-  KeyData data;
-  std::size_t byte_count = 0;
-  while (!partitions.empty() && byte_count < message_bytes) {
-    Stream& stream = streams_.at(*partitions.begin());
+  struct Cursor {
+    Stream* stream;
+    std::size_t index;
     RecordBlocks blocks;
-    std::size_t index = stream.count_sent_blocks();
-    for (; index < stream.blocks.size() && byte_count < message_bytes; ++index) {
-      byte_count += blocks.emplace_back(stream.blocks[index].records).bytes.size();
+
+    [[nodiscard]] std::uint64_t get_flight_id() const {
+      return index < stream->blocks.size() ? stream->blocks[index].flight_id : UINT64_MAX;
     }
-    if (index == stream.blocks.size()) {
-      partitions.erase(partitions.begin());
+  };
+  std::set<ShardId>& partitions = unsent_partitions_.at(primary);
+  std::vector<Cursor> cursors;
+  for (const ShardId partition : partitions) {
+    Stream& stream = streams_.at(partition);
+    cursors.push_back({.stream = &stream, .index = stream.count_sent_blocks()});
+  }
+  std::size_t byte_count = 0;
+  while (byte_count < message_bytes) {
+    Cursor& oldest = *std::ranges::min_element(cursors, {}, &Cursor::get_flight_id);
+    if (oldest.get_flight_id() == UINT64_MAX) {
+      break;
+    }
+    byte_count += oldest.blocks.emplace_back(oldest.stream->blocks[oldest.index++].records).bytes.size();
+  }
+  KeyData data;
+  for (auto& [stream, index, blocks] : cursors) {
+    if (index == stream->blocks.size()) {
+      partitions.erase(stream->id.partition);
     }
     if (!blocks.empty()) {
-      const StreamPosition position = stream.window.record_send(context_, blocks.size());
-      data.batches.push_back({.stream = stream.id, .position = position, .blocks = std::move(blocks)});
+      const StreamPosition position = stream->window.record_send(context_, blocks.size());
+      data.batches.push_back({.stream = stream->id, .position = position, .blocks = std::move(blocks)});
     }
   }
   budget_.add_bytes(primary == context_.get_self() ? 0 : byte_count);

@@ -43,7 +43,9 @@ class KeyStreams {
   void copy_blocks();
 
   void clear();
-  void poll();
+
+  /// Sends no block to a primary in `paused_nodes`.
+  void poll(const std::set<NodeId>& paused_nodes);
 
  private:
   struct Stream {

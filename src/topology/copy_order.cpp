@@ -190,11 +190,16 @@ void order_copies(View& view, std::size_t replica_count, bool may_change_primari
   }
 }
 
-bool has_urgent_handover(const View& view) {
-  return std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
-    return !shard.learners.empty() &&
-           count_staying_replicas(view, shard) < std::min<std::size_t>(2, shard.replicas.size());
-  });
+std::set<NodeId> find_urgent_copy_nodes(const View& view) {
+  std::set<NodeId> nodes;
+  for (const ShardConfig& shard : view.shards) {
+    if (!shard.learners.empty() &&
+        count_staying_replicas(view, shard) < std::min<std::size_t>(2, shard.replicas.size())) {
+      nodes.insert(shard.get_primary());
+      std::ranges::transform(shard.learners, std::inserter(nodes, nodes.end()), &Learner::node);
+    }
+  }
+  return nodes;
 }
 
 std::set<NodeId> find_priority_copy_nodes(const View& view) {

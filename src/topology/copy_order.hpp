@@ -28,7 +28,7 @@ bool can_remove_node(const View& view, NodeId leaver, const std::function<bool(N
 /// Lists what `leaver` has not handed over, for the event log.
 std::string describe_duties(const View& view, NodeId leaver);
 
-/// Whether a shard of a leaver is being copied, and has fewer than two staying replicas.
-bool has_urgent_handover(const View& view);
+/// Returns the senders and receivers of the copies of leavers' shards with fewer than two staying replicas.
+std::set<NodeId> find_urgent_copy_nodes(const View& view);
 
 }  // namespace lifeline::detail
