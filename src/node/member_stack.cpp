@@ -253,7 +253,8 @@ void MemberStack::poll_speed(Report& report) {
 }
 
 /// A leaver with a long task first reports that it is finishing, which moves its other replicas and its vote.
-/// So if it is killed before `finish_deadline_`, it loses only its running tasks.
+/// So if it is killed before `finish_deadline_`, it loses only its running tasks. So does one whose final
+/// checkpoint waits for key records, since its rollback would repeat seconds of its work and of its thieves'.
 void MemberStack::report_leave(Report& report) {
   const Member& self = *context_.get_view().find_member(context_.get_self());
   if (leave_report_time_ == never || self.has_stopped()) {
@@ -265,7 +266,7 @@ void MemberStack::report_leave(Report& report) {
   if (!context_.is_due(leave_report_time_)) {
     return;
   }
-  if (!self.is_leaving && !workers_.has_task_to_finish()) {
+  if (!self.is_leaving && !workers_.has_task_to_finish() && !keys_.has_unacknowledged_records()) {
     finish_deadline_ = {};
   }
   if (context_.is_due(finish_deadline_)) {
