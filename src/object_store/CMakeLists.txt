@@ -18,6 +18,7 @@ lifeline_add_layer(object_store
     object_table.cpp
     operation.cpp
     packed_updates.cpp
+    page_capture.cpp
     provisional_update.cpp
     request_stream.cpp
     routing_table.cpp

@@ -41,6 +41,9 @@ class PendingCapture final : public StateCapture {
 
 constexpr std::uint64_t min_large_set_up_bytes = std::uint64_t{64} << 10U;
 
+/// Restoring this much takes as long as passing it to the executor.
+constexpr std::size_t max_brief_piece_bytes = std::size_t{16} << 10U;
+
 constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true; };
 constexpr auto has_few_objects = [](const ObjectState& state) {
   return state.get_store().is_capture_brief();
@@ -162,13 +165,19 @@ void ObjectMachine::apply_capture(SnapshotId snapshot) {
   run_operation(is_always_brief, 0, [snapshot](Shared& shared) { shared.state.apply_capture(snapshot); });
 }
 
-std::unique_ptr<StateCapture> ObjectMachine::capture_run_state() const {
+std::unique_ptr<StateCapture> ObjectMachine::capture_copy() const {
   const auto source = std::make_shared<PendingCapture::Source>();
-  run_operation(has_few_stamps, 0, [source](Shared& shared) {
-    source->capture = shared.state.capture_run_state();
-    source->is_ready = true;
-  });
+  run_operation([](const ObjectState& state) { return has_few_objects(state) && has_few_stamps(state); }, 0,
+                [source](Shared& shared) {
+                  source->capture = shared.state.capture_copy();
+                  source->is_ready = true;
+                });
   return std::make_unique<PendingCapture>(source);
+}
+
+void ObjectMachine::restore_copy_piece(const SharedBytes& piece) {
+  run_operation([&](const ObjectState& /*state*/) { return piece.size() <= max_brief_piece_bytes; },
+                piece.size(), [piece](Shared& shared) { shared.state.restore_copy_piece(piece.get_view()); });
 }
 
 ObjectMachine::Result<ReplayCounts> ObjectMachine::replay_client_journals(

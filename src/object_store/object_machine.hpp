@@ -32,7 +32,8 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::unique_ptr<ShardMachine> clone_range(HashRange range) override;
   void narrow_range(HashRange range) override;
   void apply_capture(SnapshotId snapshot) override;
-  [[nodiscard]] std::unique_ptr<StateCapture> capture_run_state() const override;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_copy() const override;
+  void restore_copy_piece(const SharedBytes& piece) override;
   void replay_records(const std::vector<ClientLogRecord>& records, SnapshotId snapshot,
                       const std::shared_ptr<std::uint64_t>& mismatch_count) override;
   Result<ReplayCounts> replay_client_journals(const std::vector<SavedJournal>& journals,

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <stdexcept>
+#include <tuple>
 #include <utility>
 
 namespace lifeline::detail {
@@ -223,6 +224,15 @@ ObjectPage ObjectPage::split_page(std::uint64_t bit) {
   ObjectPage upper_half = copy_objects(slots_.size(), bit, bit);
   *this = copy_objects(slots_.size(), bit, 0);
   return upper_half;
+}
+
+void ObjectPage::encode(Encoder& encoder) const {
+  encoder.write(std::tie(slots_, records_, common_type_, object_count_, garbage_bytes_, state_bytes_));
+}
+
+void ObjectPage::decode(Decoder& decoder) {
+  std::apply([&](auto&... fields) { (decoder.read_into(fields), ...); },
+             std::tie(slots_, records_, common_type_, object_count_, garbage_bytes_, state_bytes_));
 }
 
 std::uint64_t ObjectPage::get_memory_bytes() const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/object_call.hpp"
 
 namespace lifeline::detail {
@@ -46,6 +47,12 @@ class ObjectPage {
       }
     }
   }
+
+  /// The encoding is the page's memory, so it suits no stored format. Requires that has_long_states() is
+  /// false.
+  void encode(Encoder& encoder) const;
+  void decode(Decoder& decoder);
+  [[nodiscard]] bool has_long_states() const { return long_state_bytes_ > 0; }
 
   [[nodiscard]] std::size_t get_object_count() const { return object_count_; }
   [[nodiscard]] std::uint64_t get_state_bytes() const { return state_bytes_; }

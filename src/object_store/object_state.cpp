@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "object_store/packed_updates.hpp"
+#include "object_store/page_capture.hpp"
 #include "object_store/request_stream.hpp"
 #include "wire/hash.hpp"
 
@@ -40,18 +41,15 @@ struct CaptureHeader {
 
 using SessionEntry = std::pair<SessionId, ObjectState::Session>;
 
-/// The header, then pieces with sessions, then the pieces of the store.
-class ObjectStateCapture final : public CopyableCapture<ObjectStateCapture> {
+/// The header, then pieces with sessions.
+class SessionCapture final : public CopyableCapture<SessionCapture> {
  public:
-  ObjectStateCapture(Bytes header, std::vector<SessionEntry> sessions, NestedCapture store)
-      : header_(std::move(header)), sessions_(std::move(sessions)), store_(std::move(store)) {}
+  SessionCapture(Bytes header, std::vector<SessionEntry> sessions)
+      : header_(std::move(header)), sessions_(std::move(sessions)) {}
 
   std::optional<Bytes> read_piece() override {
-    if (header_) {
+    if (header_ || sessions_.empty()) {
       return std::exchange(header_, std::nullopt);
-    }
-    if (sessions_.empty()) {
-      return store_->read_piece();
     }
     Bytes piece;
     for (; !sessions_.empty() && piece.size() < piece_bytes; sessions_.pop_back()) {
@@ -63,7 +61,26 @@ class ObjectStateCapture final : public CopyableCapture<ObjectStateCapture> {
  private:
   std::optional<Bytes> header_;
   std::vector<SessionEntry> sessions_;
-  NestedCapture store_;
+};
+
+class ConcatenatedCapture final : public CopyableCapture<ConcatenatedCapture> {
+ public:
+  template <typename... Parts>
+  explicit ConcatenatedCapture(std::unique_ptr<Parts>... parts) {
+    (parts_.emplace_back(std::move(parts)), ...);
+  }
+
+  std::optional<Bytes> read_piece() override {
+    for (; !parts_.empty(); parts_.pop_front()) {
+      if (std::optional<Bytes> piece = parts_.front()->read_piece()) {
+        return piece;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::deque<NestedCapture> parts_;
 };
 
 std::uint64_t count_bytes(std::span<const SharedBytes> replies) {
@@ -423,11 +440,25 @@ void ObjectState::apply_capture(SnapshotId snapshot) {
   log_.on_capture(snapshot);
 }
 
-std::unique_ptr<StateCapture> ObjectState::capture_state() {
-  return std::make_unique<ObjectStateCapture>(
+std::unique_ptr<StateCapture> ObjectState::capture_sessions() const {
+  return std::make_unique<SessionCapture>(
       encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()},
              log_.get_record_count(), reply_queue_),
-      std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
+      std::vector<SessionEntry>(sessions_.begin(), sessions_.end()));
+}
+
+std::unique_ptr<StateCapture> ObjectState::capture_state() {
+  return std::make_unique<ConcatenatedCapture>(capture_sessions(), store_.capture_state());
+}
+
+std::unique_ptr<StateCapture> ObjectState::capture_copy() {
+  auto [pages, other_objects] = store_.capture_copy();
+  return std::make_unique<ConcatenatedCapture>(capture_sessions(), std::move(pages), std::move(other_objects),
+                                               log_.capture_state(store_.get_stamps()));
+}
+
+void ObjectState::restore_copy_piece(BytesView piece) {
+  is_page_piece(piece) ? store_.restore_pages(piece) : restore_piece(piece);
 }
 
 void ObjectState::restore_piece(BytesView piece) {

@@ -52,9 +52,8 @@ class ObjectState {
   // See ShardMachine.
   void apply_capture(SnapshotId snapshot);
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state();
-  [[nodiscard]] std::unique_ptr<StateCapture> capture_run_state() const {
-    return log_.capture_state(store_.get_stamps());
-  }
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_copy();
+  void restore_copy_piece(BytesView piece);
   void restore_piece(BytesView piece);
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
@@ -92,6 +91,7 @@ class ObjectState {
   Execution open_session(const ObjectRequest& request);
   Execution apply_session_batch(const ObjectRequest& request);
   Execution apply_acknowledgement(const ObjectRequest& request);
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_sessions() const;
   void expire_sessions();
   void keep_reply(Session& session, SharedBytes results);
   /// Frees the replies to the batches before `sequence`.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "membership/messenger.hpp"
+#include "object_store/page_capture.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -45,14 +46,17 @@ void dispose_value(const Disposer& dispose, T value) {
   }
 }
 
+template <typename T>
+std::shared_ptr<const T> share_until_disposal(const Disposer& dispose, T value) {
+  return {new T(std::move(value)),
+          [dispose](T* released) { dispose_value(dispose, std::unique_ptr<T>(released)); }};
+}
+
 /// The first piece is the summary, and each other is a sequence of CapturedObject.
 class StoreCapture final : public CopyableCapture<StoreCapture> {
  public:
   StoreCapture(Bytes summary, std::vector<GroupPages> groups, const Disposer& dispose)
-      : summary_(std::move(summary)),
-        groups_(new std::vector<GroupPages>(std::move(groups)), [dispose](std::vector<GroupPages>* released) {
-          dispose_value(dispose, std::unique_ptr<std::vector<GroupPages>>(released));
-        }) {}
+      : summary_(std::move(summary)), groups_(share_until_disposal(dispose, std::move(groups))) {}
 
   std::optional<Bytes> read_piece() override {
     if (summary_ || group_index_ == groups_->size()) {
@@ -585,6 +589,29 @@ std::unique_ptr<StateCapture> ObjectStore::capture_state() {
     groups.push_back({.group = group, .pages = table.share_pages()});
   }
   return std::make_unique<StoreCapture>(encode(summary_), std::move(groups), dispose_);
+}
+
+std::pair<std::unique_ptr<StateCapture>, std::unique_ptr<StateCapture>> ObjectStore::capture_copy() {
+  encode_accumulators();
+  GroupTables tables;
+  std::vector<GroupPages> other_groups;
+  for (auto& [group, table] : groups_) {
+    tables.emplace(group, table.clone_table());
+    std::vector<ObjectTable::PagePointer> pages = table.share_pages();
+    std::erase_if(pages, [](const ObjectTable::PagePointer& page) { return !page->has_long_states(); });
+    if (!pages.empty()) {
+      other_groups.push_back({.group = group, .pages = std::move(pages)});
+    }
+  }
+  return {capture_pages(share_until_disposal(dispose_, std::move(tables))),
+          std::make_unique<StoreCapture>(encode(summary_), std::move(other_groups), dispose_)};
+}
+
+void ObjectStore::restore_pages(BytesView piece) {
+  visit_captured_pages(piece, [this](std::uint64_t group, HashRange range, ObjectPage page) {
+    has_display_change_ |= range.contains(get_display_address().id_high);
+    modify_table(group, [&](ObjectTable& table) { table.restore_page(range, std::move(page)); });
+  });
 }
 
 void ObjectStore::clone_objects(ObjectStore& source) {

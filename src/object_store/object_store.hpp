@@ -122,6 +122,9 @@ class ObjectStore {
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state();
   [[nodiscard]] bool is_capture_brief() const;
   void restore_piece(BytesView piece);
+  /// Returns the pieces for restore_pages(), and then those for restore_piece().
+  [[nodiscard]] std::pair<std::unique_ptr<StateCapture>, std::unique_ptr<StateCapture>> capture_copy();
+  void restore_pages(BytesView piece);
 
   /// The ids of the objects lie in this range. Deferred updates for other ids are ignored.
   [[nodiscard]] const HashRange& get_range() const { return range_; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/invariant.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -58,6 +60,31 @@ void ObjectTable::erase_object(const ObjectAddress& address) {
   modify_page(address.id_high, [&](ObjectPage& page) { page.erase_object(address.id_high, address.id_low); });
 }
 
+void ObjectTable::assign_range(HashRange range, std::size_t page_index) {
+  for (; prefix_length_ < range.depth; ++prefix_length_) {
+    directory_.resize(2 * directory_.size());
+    for (std::size_t index = directory_.size(); index-- > 0;) {
+      directory_[index] = directory_[index / 2];
+    }
+  }
+  std::fill_n(&directory_[get_directory_index(range.first)], std::size_t{1} << (prefix_length_ - range.depth),
+              page_index);
+}
+
+void ObjectTable::restore_page(HashRange range, ObjectPage page) {
+  check_invariant(range.depth >= range_.depth && range_.contains(range.first),
+                  "a page lies in its table's range");
+  if (range.first == range_.first) {
+    pages_.clear();
+    size_ = {};
+  }
+  assign_range(range, pages_.size());
+  size_.replace_part({}, measure_page(page));
+  pages_.push_back({.page = std::make_shared<ObjectPage>(std::move(page)),
+                    .prefix_length = range.depth,
+                    .generation = generation_});
+}
+
 /// Splits the page of `id_high` by the next bit of the ids.
 void ObjectTable::split_page(std::uint64_t id_high) {
   const std::uint32_t prefix_length = ++pages_[directory_[get_directory_index(id_high)]].prefix_length;
@@ -65,16 +92,8 @@ void ObjectTable::split_page(std::uint64_t id_high) {
   modify_page(id_high, [&](ObjectPage& page) {
     *upper_page = page.split_page(std::uint64_t{1} << (64 - prefix_length));
   });
-  if (prefix_length > prefix_length_) {
-    ++prefix_length_;
-    directory_.resize(2 * directory_.size());
-    for (std::size_t index = directory_.size(); index-- > 0;) {
-      directory_[index] = directory_[index / 2];
-    }
-  }
-  const std::size_t half_size = std::size_t{1} << (prefix_length_ - prefix_length);
-  const std::size_t upper_half = (get_directory_index(id_high) | half_size) & ~(half_size - 1);
-  std::fill_n(&directory_[upper_half], half_size, pages_.size());
+  const std::uint64_t bit = std::uint64_t{1} << (64 - prefix_length);
+  assign_range({.first = (id_high | bit) & ~(bit - 1), .depth = prefix_length}, pages_.size());
   size_.replace_part({}, measure_page(*upper_page));
   pages_.push_back(
       {.page = std::move(upper_page), .prefix_length = prefix_length, .generation = generation_});

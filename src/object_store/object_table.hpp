@@ -60,6 +60,9 @@ class ObjectTable {
   std::vector<PagePointer> share_pages();
   ObjectTable clone_table();
 
+  /// Builds a new table from the results of another one's get_page(), in order of their ids.
+  void restore_page(HashRange range, ObjectPage page);
+
   /// Removes the objects outside `range`, which is a part of get_range().
   void narrow_range(HashRange range);
 
@@ -80,6 +83,7 @@ class ObjectTable {
   }
   template <typename Function>
   void modify_page(std::uint64_t id_high, const Function& modify);
+  void assign_range(HashRange range, std::size_t page_index);
   void split_page(std::uint64_t id_high);
 
   HashRange range_;

@@ -144,6 +144,9 @@ void FollowerService::on_append(const Sender& sender, Append append) {
 }
 
 void FollowerService::poll() {
+  for (auto& [shard, copy] : copies_) {
+    poll_copy_receipt(shard, copy);
+  }
   std::erase_if(held_replies_, [this](const auto& entry) {
     const auto& [shard, held] = entry;
     const bool has_finished = replicas_.at(shard)->get_machine().find_strand()->has_finished(held.ticket);
@@ -171,13 +174,33 @@ void FollowerService::on_copy_piece(const Sender& sender, CopyPiece message) {
       receive_items(message.position, message.pieces, copy.piece_count,
                     [&](CapturePiece piece) { add_piece(config->id, copy, std::move(piece)); });
   copy.piece_count = receipt.received;
-  messenger_.send(sender.id,
-                  CopyReply{.target = message.target, .learner_since = learner->since, .receipt = receipt});
+  const Strand* strand = copy.partial_replica ? copy.partial_replica->get_machine().find_strand() : nullptr;
+  if (!copy.unsent_receipt && strand != nullptr &&
+      strand->get_pending_bytes() >= max_pending_operation_bytes) {
+    context_.trace_branch("copy_reply_withheld");
+    copy.awaited_ticket = strand->get_last_ticket();
+  }
+  copy.unsent_receipt = receipt;
+  poll_copy_receipt(config->id, copy);
+}
+
+void FollowerService::poll_copy_receipt(ShardId shard, Copy& copy) {
+  if (!copy.unsent_receipt) {
+    return;
+  }
+  // The last piece has moved the replica, whose further backlog withholds the replies to entries.
+  Strand* strand = copy.partial_replica ? copy.partial_replica->get_machine().find_strand() : nullptr;
+  if (strand == nullptr || strand->has_finished(copy.awaited_ticket)) {
+    messenger_.send(context_.get_view().get_shard(shard).get_primary(),
+                    CopyReply{.target = {.shard = shard, .term = copy.term},
+                              .learner_since = copy.learner_since,
+                              .receipt = *std::exchange(copy.unsent_receipt, std::nullopt)});
+  }
 }
 
 void FollowerService::add_piece(ShardId shard, Copy& copy, CapturePiece piece) {
   if (piece.part == CapturePiece::Part::state) {
-    return copy.partial_replica->restore_piece(piece.bytes.get_view());
+    return copy.partial_replica->restore_copy_piece(piece.bytes);
   }
   if (piece.part == CapturePiece::Part::held_capture) {
     return copy.held_pieces.push_back(std::move(piece.bytes));

@@ -30,6 +30,8 @@ class FollowerService {
     std::uint64_t piece_count = 0;
     std::unique_ptr<Replica> partial_replica;  ///< Null once it is complete and in the store.
     std::vector<SharedBytes> held_pieces;
+    std::optional<StreamReceipt> unsent_receipt;  ///< The latest.
+    Strand::Ticket awaited_ticket = 0;            ///< Precedes `unsent_receipt`.
   };
 
   /// Waits until the machine has finished the operations up to `ticket`.
@@ -42,6 +44,7 @@ class FollowerService {
   void on_sync_request(const Sender& sender, const SyncRequest& request);
   void on_append(const Sender& sender, Append append);
   void on_copy_piece(const Sender& sender, CopyPiece message);
+  void poll_copy_receipt(ShardId shard, Copy& copy);
   void add_piece(ShardId shard, Copy& copy, CapturePiece piece);
 
   /// Returns the configuration if `target` is current and includes this node. Otherwise rejects the message.

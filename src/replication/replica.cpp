@@ -64,23 +64,6 @@ class ReplicaCapture final : public CopyableCapture<ReplicaCapture> {
   NestedCapture machine_;
 };
 
-class ConcatenatedCapture final : public CopyableCapture<ConcatenatedCapture> {
- public:
-  ConcatenatedCapture(NestedCapture first, NestedCapture second)
-      : first_(std::move(first)), second_(std::move(second)) {}
-
-  [[nodiscard]] bool is_ready() const override { return first_->is_ready() && second_->is_ready(); }
-
-  std::optional<Bytes> read_piece() override {
-    std::optional<Bytes> piece = first_->read_piece();
-    return piece ? std::move(piece) : second_->read_piece();
-  }
-
- private:
-  NestedCapture first_;
-  NestedCapture second_;
-};
-
 std::uint64_t find_count(const std::map<ShardId, std::uint64_t>& counts, ShardId peer) {
   const auto entry = counts.find(peer);
   return entry == counts.end() ? 0 : entry->second;
@@ -238,11 +221,12 @@ std::unique_ptr<StateCapture> Replica::capture_state() const {
 }
 
 std::unique_ptr<StateCapture> Replica::capture_copy() const {
-  std::unique_ptr<StateCapture> state = capture_state();
-  if (std::unique_ptr<StateCapture> run_state = machine_->capture_run_state()) {
-    return std::make_unique<ConcatenatedCapture>(std::move(state), std::move(run_state));
-  }
-  return state;
+  return std::make_unique<ReplicaCapture>(ChannelCapture(get_last_index(), channels_, split_),
+                                          machine_->capture_copy());
+}
+
+void Replica::restore_copy_piece(const SharedBytes& piece) {
+  unrestored_item_count_ == 0U ? machine_->restore_copy_piece(piece) : restore_piece(piece.get_view());
 }
 
 void Replica::restore_piece(BytesView piece) {

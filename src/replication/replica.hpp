@@ -85,8 +85,9 @@ class Replica final : private ChannelWriter {
 
   /// Captures the last index, the channels and the machine. There is at least one piece.
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
-  /// Like capture_state(), and adds ShardMachine::capture_run_state(), which a learner needs too.
+  /// Like capture_state(), with ShardMachine::capture_copy().
   [[nodiscard]] std::unique_ptr<StateCapture> capture_copy() const;
+  void restore_copy_piece(const SharedBytes& piece);
   void restore_piece(BytesView piece);
 
   /// The capture for the latest snapshot. A later `capture` entry replaces the object, and any other change

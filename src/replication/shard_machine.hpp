@@ -111,8 +111,11 @@ class ShardMachine {
   /// The log has reached its capture for `snapshot`.
   virtual void apply_capture(SnapshotId /*snapshot*/) {}
 
-  /// A learner gets these pieces after those of capture_state(). A snapshot lacks them.
-  [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_run_state() const { return nullptr; }
+  /// What a learner gets. Unlike a snapshot, it may depend on this build, and hold state of this run.
+  [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_copy() const { return capture_state(); }
+
+  /// Like restore_piece(), for capture_copy(). It may finish on the strand.
+  virtual void restore_copy_piece(const SharedBytes& piece) { restore_piece(piece.get_view()); }
 
   /// R205: called after the last piece of `snapshot`, with the records in order of number. Once the strand
   /// has finished, `mismatch_count` has grown by the replies that may have been sent and now differ.

@@ -124,8 +124,10 @@ class ShardLogTest : public testing::Test {
 
   void replace_by_learner() {
     auto learner = std::make_unique<ObjectState>();
-    restore_pieces(*shard_.state->capture_state(), *learner);
-    restore_pieces(*shard_.state->capture_run_state(), *learner);
+    for (const auto capture = shard_.state->capture_copy();
+         const std::optional<Bytes> piece = capture->read_piece();) {
+      learner->restore_copy_piece(*piece);
+    }
     shard_.state = std::move(learner);
   }
 
