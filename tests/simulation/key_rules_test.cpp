@@ -78,6 +78,24 @@ class KeyRules : public Scenario {
     get_cluster().get_network().send_packet(packet);
   }
 
+  /// Gives `sender` a record that no checkpoint can keep, and drops its records for `duration`.
+  void block_large_record(const Process& sender, Duration duration) {
+    const auto is_record_of_sender = [source = sender.get_endpoint()](const Packet& packet) {
+      return packet.source == source && packet.get_type() == MessageType::key_data;
+    };
+    block_packets(is_record_of_sender, duration);
+    auto& intercept_records = get_cluster().get_work_context().intercept_key_records;
+    intercept_records = [](RecordBlocks& blocks) {
+      if (!blocks.empty()) {
+        RecordBuffer buffer;
+        buffer.add_record(std::uint64_t{0}, make_key_cost(INT_MAX), Bytes(1'100'000, '\0'));  // Dominated.
+        std::ranges::move(buffer.take_blocks(), std::back_inserter(blocks));
+      }
+    };
+    wait_for_packet(is_record_of_sender);
+    intercept_records = {};
+  }
+
   void expect_failure(const std::string& pattern) {
     EXPECT_THAT([this] { finish_run(); },
                 testing::ThrowsMessage<CheckFailure>(testing::ContainsRegex(pattern)));
@@ -121,23 +139,10 @@ TEST_P(KeyRules, R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated) {
   get_settings().job.checkpoint_interval = 100ms;
   start_closure();
   Process& sender = get_other_node();
-  const auto is_record_of_sender = [source = sender.get_endpoint()](const Packet& packet) {
-    return packet.source == source && packet.get_type() == MessageType::key_data;
-  };
-  block_packets(is_record_of_sender, 1s);
-  auto& intercept_records = get_cluster().get_work_context().intercept_key_records;
-  intercept_records = [](RecordBlocks& blocks) {
-    if (!blocks.empty()) {
-      RecordBuffer buffer;
-      buffer.add_record(std::uint64_t{0}, make_key_cost(INT_MAX), Bytes(1'100'000, '\0'));  // Dominated.
-      std::ranges::move(buffer.take_blocks(), std::back_inserter(blocks));
-    }
-  };
+  block_large_record(sender, 1s);
   const auto count_committed_tasks = [&] {
     return get_shards().get_committed_state(get_task_shard(sender)).completed_tasks.count;
   };
-  wait_for_packet(is_record_of_sender);
-  intercept_records = {};
   get_cluster().run_for(20ms);
   const std::uint64_t task_count = count_committed_tasks();
   get_cluster().run_for(500ms);
@@ -145,6 +150,27 @@ TEST_P(KeyRules, R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated) {
   get_faults().crash_processes({&sender}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_GT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
+}
+
+TEST_P(KeyRules, R42ALeaverWaitsForTheReceiptsOfRecordsThatAreTooLargeToKeep) {
+  start_closure(8s);
+  Process& leaver = get_other_node();
+  block_large_record(leaver, 1s);
+  get_faults().announce_leaves({&leaver});
+  get_cluster().run_for(700ms);
+  EXPECT_FALSE(get_view().find_member(leaver.get_id())->has_stopped());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(leaver.get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+}
+
+TEST_P(KeyRules, OverdueRecordsPauseTheWorkers) {
+  get_settings().job.checkpoint_interval = 100ms;
+  start_closure();
+  block_large_record(get_other_node(), 1s);
+  get_cluster().run_for(100ms);
+  EXPECT_EQ(count_branch("overdue_keys_pause_workers"), 0);
+  wait_for_branch("overdue_keys_pause_workers");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(KeyRules, R42UnacknowledgedRecordsKeepNoJoinerWaiting) {
