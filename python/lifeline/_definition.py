@@ -14,6 +14,8 @@ from ._libraries import capture_library_state
 from ._pickling import compute_digest, dump_search
 from ._variables import capture_module_state, is_own_module
 
+STANDARD_DIRECTORY = os.path.dirname(linecache.__file__) + "/"
+
 
 class Header(TypedDict):
     kind: str
@@ -21,6 +23,7 @@ class Header(TypedDict):
     path: list[str]  # The caller's `sys.path`.
     modules: dict[str, tuple[str, str]]  # The file and its hash, by the name of the module.
     variables: dict[str, dict[str, str]]  # The digests, by the name of the module and by the full name.
+    libraries: dict[str, str]  # The digest of each compared member of a library, by its full name.
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
 
 
@@ -35,18 +38,21 @@ def hash_file(path: str) -> str:
     return hash_file_version(path, status.st_size, status.st_mtime_ns)
 
 
+def is_standard_module(name: str, path: str) -> bool:
+    """A file of the user, such as `wave.py`, may have the name of a standard module."""
+    is_standard_name = name.partition(".")[0] in sys.stdlib_module_names
+    return is_standard_name and (path.startswith(STANDARD_DIRECTORY) or not is_own_module(path))
+
+
 def describe_modules() -> dict[str, tuple[str, str]]:
     """Describe the imported modules that have a file, apart from the standard library and this package."""
     modules = {}
     for name, module in sys.modules.copy().items():
-        if name.partition(".")[0] not in {*sys.stdlib_module_names, "__main__", "__mp_main__", __package__}:
+        is_excluded = name.partition(".")[0] in ("__main__", "__mp_main__", __package__)
+        if not is_excluded and isinstance(module, types.ModuleType):
             # An attribute lookup would load a lazy module.
-            path = (
-                object.__getattribute__(module, "__dict__").get("__file__")
-                if isinstance(module, types.ModuleType)
-                else None
-            )
-            if isinstance(path, str) and os.path.isfile(path):
+            path = object.__getattribute__(module, "__dict__").get("__file__")
+            if isinstance(path, str) and not is_standard_module(name, path) and os.path.isfile(path):
                 modules[name] = (path, hash_file(path))
     return modules
 
@@ -84,6 +90,11 @@ def make_definition(search: object, kind: str, process_state: list[str]) -> tupl
             }
             for module_name, variables in module_state.variables.items()
         },
+        libraries={
+            name: hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()[:16]
+            for settings in library_state.settings.values()
+            for name, text in settings.items()
+        },
         cells=collect_cells(definitions),
     )
     pickles = pickle.dumps((module_state, library_state, pickled_search))
@@ -97,7 +108,11 @@ def split_definition(definition: bytes) -> tuple[Header, bytes]:
 
 def list_changed_variables(header: Header, stored_header: Header) -> list[str]:
     """Omit the modules whose files have changed, which are refused where they matter."""
-    return [
+    stored_libraries = stored_header.get("libraries", {})
+    library_names = [
+        name for name, digest in header["libraries"].items() if stored_libraries.get(name, digest) != digest
+    ]
+    return library_names + [
         name
         for module_name, digests in header["variables"].items()
         if stored_header["modules"].get(module_name, [""])[-1] == header["modules"][module_name][-1]

@@ -226,6 +226,11 @@ def test_nodes_run_the_imported_version_of_an_edited_file(tmp_path):
     assert evaluate_twice(tmp_path, statements, "model.get_scale()") == [1, 1]
 
 
+def test_own_module_may_have_the_name_of_a_standard_one(tmp_path):
+    write_modules(tmp_path, wave="SCALE = 1")
+    assert evaluate_twice(tmp_path, "import wave\nwave.SCALE = 7", "wave.SCALE") == [7, 7]
+
+
 def test_later_import_registers_nothing_twice(tmp_path):
     write_modules(tmp_path, registry="NAMES = []", plugin="import registry\nregistry.NAMES.append('plugin')")
     values = evaluate_twice(tmp_path, "import registry, plugin", "len(registry.NAMES)", "", "import plugin")
@@ -311,3 +316,12 @@ def test_changed_library_is_refused_when_a_task_imports_it(tmp_path):
     statements = f"sys.path.append('{tmp_path}/site-packages')\nimport library\nlibrary.SCALE = 7"
     refusal = evaluate_twice(tmp_path, statements, "library.SCALE", "", "import library")
     assert "the caller has 7, and the library has 1" in refusal
+
+
+def test_later_call_with_a_changed_library_does_not_get_the_stored_result(tmp_path):
+    write_modules(tmp_path / "site-packages", library=LIBRARY)
+    statements = f"sys.path.append('{tmp_path}/site-packages')\nimport library"
+    arguments = "library.SCALE", f"job_dir='{tmp_path}/job'"
+    assert evaluate_twice(tmp_path, statements, *arguments) == [1, 1]
+    refusal = evaluate_twice(tmp_path, f"{statements}\nlibrary.SCALE = 7", *arguments)
+    assert "another value of library.SCALE" in refusal
