@@ -317,9 +317,14 @@ def test_worker_state_shows_the_order_of_tasks():
 
 
 def test_waiting_task_with_the_least_priority_runs_first():
-    """A worker keeps its first child, and the others wait."""
-    assert record_order(get_priority=lambda self, task: task)[2:] == [2, 3]
-    assert record_order(get_priority=lambda self, task: -task)[2:] == [3, 2]
+    """Only the end of a time slice, of at most 250 ms, makes a worker choose among its tasks."""
+
+    def execute(self, task, worker, context):
+        time.sleep(0.3 if task == 0 else 0)
+        Order.execute(self, task, worker, context)
+
+    for priorities, expected_order in [([0, 2, 1, 3], [0, 2, 1, 3]), ([0, -1, -2, -3], [0, 3, 2, 1])]:
+        assert record_order(execute=execute, get_priority=priorities.__getitem__) == expected_order
 
 
 def test_long_task_splits_for_an_idle_worker():
