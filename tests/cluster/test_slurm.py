@@ -85,6 +85,27 @@ def test_rack_preemption_and_submitter_restart_keep_the_result_exact(cluster, sl
     assert len(slurm.list_jobs("all", "%A")) <= 8 + 3
 
 
+def test_worker_processes_are_exact_after_a_crash_and_a_preemption(cluster, slurm):
+    event_log, leaf_count = cluster.directory / "events.jsonl", 2**15
+    command = ["--job-dir", cluster.job_directory, "--cpus-per-node", 1, "--"]
+    command += [BIN_DIRECTORY / "process-search", 15, "--leaf-us", 1500, "--objects"]
+    command += ["--event-log", event_log]
+    command += ["--fault", "segv", "--fault-count", 1, "--fault-path", cluster.directory / "fault-"]
+    submitter = start_submitter(slurm, 6, *command)
+    members = wait_for_busy_members(slurm, cluster.job_directory, 6)
+    rack = members[-1]["failure_domain"]
+    slurm.start_rigid_job(RACKS[rack.removeprefix("top.")])
+    submitter.assert_exit_code(0, timeout_s=120)
+    document = json.loads(submitter.read_stdout())
+    assert document["result"]["sums"] == {"leaf_count": leaf_count, "index_sum": sum(range(leaf_count))}
+    assert document["statistics"]["run_count"] == 1
+    # Slurm signals the worker processes too, which must not count as crashes.
+    events = read_events(event_log)
+    assert [event["event"] for event in events].count("worker_crashed") == 1
+    left_ids = {event["node_id"] for event in events if event["event"] == "left"}
+    assert left_ids >= {member["id"] for member in members if member["failure_domain"] == rack}
+
+
 def test_search_resumes_after_all_nodes_were_preempted(cluster, slurm):
     command = ["--job-dir", cluster.job_directory, "--cpus-per-node", 1, "--", UTS]
     command += ["--leave-timeout-ms", 1000]

@@ -1,7 +1,8 @@
-// The named scenarios of rules R11, R27 and R28, in which the task that stored a value cannot commit.
+// The named scenarios of rules R11, R27, R28 and R270, in which the task that stored a value cannot commit.
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
+#include "model/model_workers.hpp"
 #include "object_store/routing_table.hpp"
 #include "scenario.hpp"
 
@@ -151,6 +152,29 @@ TEST_P(BoundRules, R28ReadOfARolledBackValueFailsTheJob) {
   read_provisional_register(1s);
   crash_proposer();
   EXPECT_THAT([&] { finish_run(); }, ThrowsMessage<CheckFailure>(HasSubstr("rolled_back_update_read")));
+}
+
+TEST_P(BoundRules, R270RollbackDiscardsTheRecordOfALostWorkerProcess) {
+  const NodeId id = proposer->get_id();
+  {
+    ModelObjects lost_worker(proposer->get_objects().get_gateway());
+    lost_worker.get_access().begin_phase({.index = get_view().phase.index});
+    lost_worker.visit_solution(tolerant, best_value);
+  }
+  // A checkpoint of another worker of the node neither confirms nor discards it.
+  proposer->get_objects().visit_solution(exact, best_value);
+  wait_until([&] { return get_observed_bound(exact) == best_value; }, 100ms);
+  get_cluster().run_for(100ms);
+  ASSERT_EQ(get_observed_record(tolerant), best_value);
+  ASSERT_LT(get_observed_bound(tolerant), best_value - 1);
+
+  dynamic_cast<ModelWorkers&>(proposer->get_workers()).request_rollback();
+  wait_until([&] { return get_observed_record(tolerant) < best_value - 1; }, 200ms);
+  get_cluster().run_for(100ms);
+  EXPECT_TRUE(proposer->get_objects().visit_solution(tolerant, best_value));
+  wait_until([&] { return get_observed_bound(tolerant) == best_value; }, 100ms);
+  EXPECT_NE(get_view().find_member(id), nullptr);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BoundRules, get_scenario_seeds());
