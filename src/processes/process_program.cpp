@@ -99,7 +99,7 @@ class ProxyProgram final : public ProcessProgram,
   [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
                                                     WorkerService* service) const override {
     construct_search();
-    return make_proxy_bag(pool_->acquire_process(), phase, service, get_signals());
+    return make_proxy_bag(*program_, pool_->acquire_process(), phase, service, get_signals());
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {

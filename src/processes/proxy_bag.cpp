@@ -1,16 +1,48 @@
 #include "processes/proxy_bag.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <iterator>
+#include <mutex>
+#include <thread>
 
 namespace lifeline::detail {
 namespace {
 
+/// Fewer entries are cheaper in a delta than in the node's table.
+constexpr std::size_t min_detached_entry_count = 1024;
+
+/// Combines the encoded results of a node's worker processes, so that a checkpoint holds each key once.
+class EncodedResultTable final : public ResultTable {
+ public:
+  explicit EncodedResultTable(std::unique_ptr<ResultAccumulator> accumulator)
+      : accumulator_(std::move(accumulator)) {}
+
+  void merge_result(Bytes result) {
+    const std::scoped_lock lock(mutex_);
+    while (accumulator_->is_congested()) {  // The other workers wait too, which bounds the memory.
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    accumulator_->merge_fragments({SharedBytes(std::move(result))});
+  }
+
+  std::vector<Bytes> take_deltas() override {
+    std::vector<Bytes> deltas;
+    deltas.push_back(accumulator_->encode_result());
+    return deltas;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<ResultAccumulator> accumulator_;
+};
+
 class ProxyBag final : public WorkerBag {
  public:
-  ProxyBag(std::shared_ptr<WorkerProcess> process, const Phase& phase, WorkerService* service,
-           std::shared_ptr<const SharedSignals> signals)
-      : process_(std::move(process)),
+  ProxyBag(const Program& program, std::shared_ptr<WorkerProcess> process, const Phase& phase,
+           WorkerService* service, std::shared_ptr<const SharedSignals> signals)
+      : program_(&program),
+        process_(std::move(process)),
         signals_(std::move(signals)),
         execution_number_(phase.execution_number),
         objects_(static_cast<ObjectAccess*>(service), process_->get_cells()) {
@@ -46,6 +78,24 @@ class ProxyBag final : public WorkerBag {
   }
 
   Bytes take_result() override { return std::exchange(fetch_output().result, {}); }
+
+  ResultDelta take_result_delta() override {
+    Bytes result = take_result();
+    if (output_entry_count_ < min_detached_entry_count) {
+      return {.bytes = std::move(result)};
+    }
+    detached_result_ = std::move(result);
+    return {.detached_entry_count = std::exchange(output_entry_count_, 0)};
+  }
+
+  [[nodiscard]] std::unique_ptr<ResultTable> make_result_table() const override {
+    return std::make_unique<EncodedResultTable>(program_->make_accumulator());
+  }
+
+  void insert_detached_part(ResultTable& table) override {
+    static_cast<EncodedResultTable&>(table).merge_result(std::exchange(detached_result_, {}));
+  }
+
   Bytes take_solutions() override { return std::exchange(fetch_output().solutions, {}); }
   RecordBlocks take_key_records() override { return std::exchange(fetch_output().key_records, {}); }
   Bytes take_deferred_updates() override { return std::exchange(fetch_output().deferred_updates, {}); }
@@ -80,7 +130,7 @@ class ProxyBag final : public WorkerBag {
       failed_task_ = exception->task;
     }
     auto reply = get_reply<BagReply>(std::move(content));
-    status_ = reply.status;
+    output_entry_count_ = std::exchange(status_, reply.status).result_entry_count;
     output_ = std::exchange(reply.output, std::nullopt);
     if (output_) {
       objects_.take_change_flag();
@@ -106,6 +156,7 @@ class ProxyBag final : public WorkerBag {
     return execution_number_ != 0 && signals_->task_signals.execution_number != execution_number_;
   }
 
+  const Program* program_;
   std::shared_ptr<WorkerProcess> process_;
   std::shared_ptr<const SharedSignals> signals_;
   std::uint64_t execution_number_;
@@ -114,15 +165,17 @@ class ProxyBag final : public WorkerBag {
   BagStatus status_;
   /// From the latest reply. A caller that publishes takes all its parts before the next request.
   std::optional<BagOutput> output_;
+  std::size_t output_entry_count_ = 0;  ///< Of the maps and sets in the result of `output_`.
+  Bytes detached_result_;
   TaskDescription failed_task_;
 };
 
 }  // namespace
 
-std::unique_ptr<WorkerBag> make_proxy_bag(std::shared_ptr<WorkerProcess> process, const Phase& phase,
-                                          WorkerService* service,
+std::unique_ptr<WorkerBag> make_proxy_bag(const Program& program, std::shared_ptr<WorkerProcess> process,
+                                          const Phase& phase, WorkerService* service,
                                           std::shared_ptr<const SharedSignals> signals) {
-  return std::make_unique<ProxyBag>(std::move(process), phase, service, std::move(signals));
+  return std::make_unique<ProxyBag>(program, std::move(process), phase, service, std::move(signals));
 }
 
 }  // namespace lifeline::detail

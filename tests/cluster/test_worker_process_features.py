@@ -45,6 +45,7 @@ def test_best_first_search_loses_no_queued_task(cluster):
     assert (document["result"]["optimum"], document["statistics"]["task_count"]) == (15, 2**16 - 1)
 
 
+@pytest.mark.sanitizer
 def test_caches_end_with_their_round(cluster):
     document = run_under_kills(cluster, "lifeline-cache-search", "--task-count", 2000, "--sleep-us", 2000)
     assert document["result"] == {"task_count": 6000, "stale_entry_count": 0}
@@ -54,6 +55,14 @@ def test_each_key_runs_once(cluster):
     state_count = 200_000
     document = run_under_kills(cluster, "closure-benchmark", state_count, "--sleep-period", 20)
     assert document["result"] == {"state_count": state_count, "checksum": sum(range(state_count))}
+
+
+def test_large_map_counts_each_entry_once(cluster):
+    """The nodes combine such maps in memory, after the publication of their tasks."""
+    task_count, key_count = 3_000_000, 50_000
+    options = ["--task-count", task_count, "--key-count", key_count, "--task-ns", 1000]
+    result = run_under_kills(cluster, "synthetic-search", *options)["result"]
+    assert (result["key_count"], result["total_count"]) == (key_count, task_count)
 
 
 def test_workers_map_the_input_file(cluster):
