@@ -32,7 +32,7 @@ def test_example_agrees_with_a_transfer_matrix(cluster, command, problem):
     assert json.loads(process.read_stdout())["result"] == expected_count
 
 
-@pytest.mark.parametrize("mode", ["plain", "memo", "processes"])
+@pytest.mark.parametrize("mode", ["plain", pytest.param("memo", marks=pytest.mark.sanitizer), "processes"])
 def test_value_survives_a_crash_a_leave_and_a_suspension(cluster, monkeypatch, mode):
     options = ["--memoize"] if mode == "memo" else []
     expected_value, state_count = run_oracle(cluster)

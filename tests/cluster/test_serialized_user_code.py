@@ -14,8 +14,8 @@ def test_combine_with_static_scratch_memory_is_exact_with_worker_processes(clust
     "site, expected_result",
     [
         ("result", 512),
-        ("large_result", 512 * 200),
-        ("accumulator", 512 * 200),
+        pytest.param("large_result", 512 * 200, marks=pytest.mark.sanitizer),
+        pytest.param("accumulator", 512 * 200, marks=pytest.mark.sanitizer),
         ("operation", sum(range(504, 512))),
     ],
 )

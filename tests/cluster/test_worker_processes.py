@@ -55,6 +55,7 @@ def run_exactly(cluster, depth, *options, worker_count=2):
     return node
 
 
+@pytest.mark.sanitizer
 @OBJECT_OPTIONS
 def test_static_state_is_private_to_each_worker(cluster, options):
     cluster.start_launcher(12, "--leaf-us", 100, *options, "--nodes", 2, "--workers", 3).assert_exit_code(0)
@@ -84,7 +85,9 @@ def test_kill_outside_of_a_publication(cluster, monkeypatch, step):
 
 @OBJECT_OPTIONS
 @pytest.mark.parametrize(
-    "fault", ["abort", "segv", "exit", "kill", "bad_alloc"]
+    # The sanitizers report a fatal signal, or the allocations of its handler.
+    "fault",
+    ["abort", "segv", "exit", pytest.param("kill", marks=pytest.mark.sanitizer), "bad_alloc"],
 )
 def test_worker_that_ends_is_replaced(cluster, fault, options):
     node = run_exactly(cluster, 12, *options, *get_fault_options(cluster, fault, count=2, leaf=3000))
@@ -123,6 +126,7 @@ def test_task_that_keeps_crashing_is_named_and_replayed(cluster, fault, cause, o
     assert count_faults(cluster) == fault_count + 1
 
 
+@pytest.mark.sanitizer
 def test_exception_fails_the_job_at_once(cluster):
     node = cluster.start_node(10, *get_fault_options(cluster, "throw", leaf=77))
     node.assert_exit_code(1)
@@ -180,6 +184,7 @@ def test_children_of_a_killed_worker_are_killed(cluster):
     cluster.assert_finished(get_expected_result(8))
 
 
+@pytest.mark.sanitizer
 def test_notice_to_all_processes_is_a_leave(cluster):
     nodes = cluster.start_busy_nodes(3, 15, "--leaf-us", 500)
     os.killpg(nodes[-1].pid, signal.SIGTERM)
