@@ -5,6 +5,7 @@ Each case checks its answers, and prints one line for each of three repetitions.
 
 import importlib
 import logging
+import multiprocessing
 import os
 import resource
 import shutil
@@ -103,17 +104,25 @@ def measure_dask() -> str:
         return f"{task_count / (time.monotonic() - start_time):.0f} tasks/s on four workers"
 
 
+def sum_sixteenth(search: Eigenvalues) -> int:
+    return sum(map(search.compute_value, range(search.task_count // 16)))
+
+
 def measure_speedup() -> str:
-    """The sequential time is that of a plain loop over a sixteenth of the tasks."""
+    """The sequential time is that of a plain loop over a sixteenth of the tasks.
+
+    Sixteen processes that each run that loop give the limit of the hardware.
+    """
     search = Eigenvalues(640_000)
-    total, loop_duration, loop_cpu_time = measure_time(
-        lambda: sum(map(search.compute_value, range(search.task_count // 16)))
-    )
+    total, loop_duration, loop_cpu_time = measure_time(lambda: sum_sixteenth(search))
+    with multiprocessing.get_context("fork").Pool(16) as pool:
+        totals, limit_duration, _ = measure_time(lambda: pool.map(sum_sixteenth, [search] * 16, chunksize=1))
     document, duration, cpu_time = measure_time(lambda: lifeline.run(search, workers=16))
-    assert document.result == 16 * total
+    assert document.result == sum(totals) == 16 * total
     return (
         f"{16 * loop_duration / duration:.1f} times a loop on 16 workers, in {duration:.1f} s; "
-        f"{cpu_time / loop_cpu_time / 16:.2f} times its CPU time"
+        f"{cpu_time / loop_cpu_time / 16:.2f} times its CPU time; "
+        f"16 independent loops reach {16 * loop_duration / limit_duration:.1f}"
     )
 
 
