@@ -119,6 +119,24 @@ TEST_F(PoolPlacement, SizeReportsOfKeyPartitionsMoveNoReplica) {
   }
 }
 
+TEST_F(PoolPlacement, AStorageNodeBesideAWorkingNodeOwnsNoKeyPartition) {
+  resize_cluster(8);
+  ProcessInfo storage_node = cluster_.make_process();
+  ProcessInfo memory_server = cluster_.make_process();
+  storage_node.worker_count = memory_server.worker_count = 0;
+  storage_node.host = cluster_.get_view().members.front().process.host;
+  apply_requests({.joins = {{storage_node.nonce, storage_node}, {memory_server.nonce, memory_server}}});
+  apply_requests({.needs_key_pool = true});
+  const auto count_partitions = [this](const ProcessInfo& process) {
+    const View& view = cluster_.get_view();
+    return std::ranges::count_if(view.shards, [&](const ShardConfig& shard) {
+      return shard.kind == ShardKind::keys && shard.get_primary() == view.find_process(process.nonce)->id;
+    });
+  };
+  EXPECT_EQ(count_partitions(storage_node), 0);
+  EXPECT_GE(count_partitions(memory_server), 4);
+}
+
 TEST_F(PoolPlacement, ZipfSizesAndRatesAreEvenedOut) {
   resize_cluster(4);
   set_usages(
