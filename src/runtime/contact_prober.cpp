@@ -56,7 +56,8 @@ Time ContactProber::poll(Time now) {
     }
     std::ranges::shuffle(request_queue_, random_generator_);
   }
-  transport_->send(request_queue_.back(), encode_request(0, SummaryRequest{}), Lane::control);
+  transport_->send(request_queue_.back(),
+                   encode_request(0, SummaryRequest{.is_subscription = is_subscribing_}), Lane::control);
   request_queue_.pop_back();
   next_request_time_ = now + backoff_.take_delay();
   return next_request_time_;

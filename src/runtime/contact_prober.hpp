@@ -24,6 +24,9 @@ class ContactProber {
   ContactProber(Transport& transport, Address own_address, bool is_address_local, MemberHandler on_member,
                 std::function<void()> on_change);
 
+  /// For a process without the job directory: each contact that it asks will tell it how the run has ended.
+  void subscribe_to_end() { is_subscribing_ = true; }
+
   void set_contacts(const std::vector<Address>& addresses);
 
   /// Sends the request that is due, and returns the time of the next call.
@@ -71,6 +74,7 @@ class ContactProber {
   /// `failed_probe_count_` at the start of the probe.
   std::map<Address, unsigned> probing_members_;
   bool is_reachable_ = false;
+  bool is_subscribing_ = false;
   unsigned failed_probe_count_ = 0;  ///< Concurrent probes count once, since one outage fails all of them.
   std::string last_failure_;
   std::optional<std::string> reachability_error_;

@@ -112,6 +112,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
   tool_server_.add_superseded_members(options_.superseded_members);
   if (context.get_settings().has_shared_directory()) {
     run_watch_.emplace(context, options_, context.get_disk_thread(), context.get_lock_thread());
+  } else {
+    prober_.subscribe_to_end();
   }
   publish_membership(nullptr, {});
   context.set_identity(NodeId::none, 0);
@@ -396,10 +398,24 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     run_watch_->get_start_watch().on_writer_answer();
   }
   prober_.on_reply(source, summary);
-  if (!run_watch_ && job != nullptr && summary->run_nonce == job->get_run_nonce(run_number) &&
-      (!summary->result_parts.empty() || summary->run_end)) {
+  if (!run_watch_ && is_reported_end(*summary)) {
     end_session(SessionEnd::Reason::end_reported, {}, *summary);
   }
+}
+
+/// A process that has not been a member accepts only the result of a run that it has seen running, with its
+/// own program and problem.
+bool RunSession::is_reported_end(const RunSummary& summary) {
+  const bool has_result = !summary.result_parts.empty();
+  if (const JobDefinition* job = node_.get_job()) {
+    return summary.run_nonce == job->get_run_nonce(job->run_number) && (has_result || summary.run_end);
+  }
+  if (!has_result && !summary.run_end) {
+    running_run_nonce_ = summary.run_nonce;
+  }
+  return has_result && running_run_nonce_ == summary.run_nonce &&
+         !describe_mismatch(context_->get_fingerprints(),
+                            {.program = summary.program_fingerprint, .problem = summary.problem_fingerprint});
 }
 
 void RunSession::on_other_run(const Address& source, const RunSummary& summary,

@@ -91,6 +91,7 @@ class RunSession final : public Session, private Environment {
   void on_connection_refused(const Address& address);
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_other_run(const Address& source, const RunSummary& summary, std::uint32_t own_run_number);
+  bool is_reported_end(const RunSummary& summary);
   bool check_directory(const RunSummary& summary);
   void on_view_change(const View& view);
   void report_task_failures();
@@ -132,8 +133,9 @@ class RunSession final : public Session, private Environment {
   ResultExchange result_exchange_;
 
   State state_;
-  std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
-  Time join_deadline_ = never;           ///< Of the first admission.
+  std::optional<Address> found_member_;             ///< Has answered, and is not yet asked for admission.
+  std::optional<std::uint64_t> running_run_nonce_;  ///< From the latest summary without an end.
+  Time join_deadline_ = never;                      ///< Of the first admission.
   /// The latest time at which this process is known to have awaited a `make_search`.
   Time construction_time_{};
   NodeId last_node_id_ = NodeId::none;

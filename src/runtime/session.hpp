@@ -33,7 +33,7 @@ struct SessionOptions {
 struct SessionEnd {
   enum class Reason : std::uint8_t {
     run_ended,     ///< The `outcome` of `view` says how.
-    end_reported,  ///< The run ended after it had evicted this node. `summary` says how.
+    end_reported,  ///< The run ended while this node was no member. `summary` says how.
     left,
     leave_timeout,
     quorum_lost,

@@ -54,8 +54,8 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
   }
   switch (header.type) {
     case ToolMessageType::summary_request:
-      if (decode<SummaryRequest>(body).is_subscription && is_client_address(source)) {
-        subscriptions_[source] = header.request_id;
+      if (decode<SummaryRequest>(body).is_subscription) {
+        add_subscription(source, header.request_id);
       }
       return send_reply(source, header.request_id, make_summary());
     case ToolMessageType::view_request:
@@ -88,6 +88,14 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
   }
 }
 
+void ToolServer::add_subscription(const Address& source, std::uint64_t request_id) {
+  if (is_client_address(source)) {
+    subscriptions_[source] = request_id;
+  } else if (!node_->get_view()->has_ended()) {
+    waiting_nodes_.insert(source);
+  }
+}
+
 /// A tool repeats its request until it has a reply, so a busy node can drop one.
 void ToolServer::start_evaluation(const Address& source, std::uint64_t request_id, ProposalRequest request) {
   if (!proposal_strand_.is_idle()) {
@@ -108,13 +116,13 @@ void ToolServer::on_view_change() {
   for (const auto& [address, request_id] : subscriptions_) {
     send_reply(address, request_id, make_summary());
   }
-  update_evicted_nodes(node_->get_view());
+  update_waiting_nodes(node_->get_view());
   if (const Member* holder = node_->get_view()->find_directory_holder()) {
     last_writer_address_ = holder->process.address;
   }
   const bool awaits_result = needs_stored_result(node_->get_view()->outcome) && result_document_.empty();
   if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view()) && !awaits_result) {
-    for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
+    for (const Address& address : std::exchange(waiting_nodes_, {})) {
       send_summary(address);
     }
   }
@@ -129,17 +137,21 @@ void ToolServer::publish_result(SharedBytes document) {
   on_view_change();
 }
 
-void ToolServer::update_evicted_nodes(const ViewPointer& view) {
+void ToolServer::update_waiting_nodes(const ViewPointer& view) {
   const ViewPointer previous_view = std::exchange(previous_view_, view);
   if (previous_view && previous_view->crash_count != view->crash_count) {
     for (const Member& member : previous_view->members) {
       if (!member.process.has_shared_directory && view->find_member(member.id) == nullptr &&
           transport_->keep_connection_open(member.process.address)) {
-        evicted_nodes_[member.process.nonce] = member.process.address;
+        waiting_nodes_.insert(member.process.address);
       }
     }
   }
-  std::erase_if(evicted_nodes_, [&](const auto& node) { return view->find_process(node.first) != nullptr; });
+  if (!waiting_nodes_.empty()) {
+    for (const Member& member : view->members) {
+      waiting_nodes_.erase(member.process.address);
+    }
+  }
 }
 
 void ToolServer::add_superseded_members(const std::vector<Address>& addresses) {
@@ -190,13 +202,13 @@ Time ToolServer::invite_writers(Time now) {
 Time ToolServer::poll(Time now) {
   proposal_strand_.run_completions();
   const Time notice_time = std::min(inform_superseded_members(now), invite_writers(now));
-  if (evicted_nodes_.empty()) {
+  if (waiting_nodes_.empty()) {
     return notice_time;
   }
   if (now >= keep_alive_time_) {
     keep_alive_time_ = now + TransportOptions{}.idle_timeout / 3;
-    std::erase_if(evicted_nodes_,
-                  [this](const auto& node) { return !transport_->keep_connection_open(node.second); });
+    std::erase_if(waiting_nodes_,
+                  [this](const Address& address) { return !transport_->keep_connection_open(address); });
   }
   return std::min(keep_alive_time_, notice_time);
 }

@@ -23,27 +23,28 @@ class ToolServer {
 
   void on_connection_lost(const Address& address) { subscriptions_.erase(address); }
 
-  /// Sends the summary to the subscribers, and the last one to evicted nodes. To be called for each new view,
+  /// Sends the summary to the subscribers, and the last one to waiting nodes. To be called for each new view,
   /// and before the node exits.
   void on_view_change();
 
   /// The summaries carry a large result or a failure only after this call.
   void publish_result(SharedBytes document);
-  [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !evicted_nodes_.empty(); }
+  [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !waiting_nodes_.empty(); }
 
   /// R130: repeats the summary for these processes of an earlier run, until each has joined or exited.
   void add_superseded_members(const std::vector<Address>& addresses);
   void on_connection_refused(const Address& address) { superseded_members_.erase(address); }
 
-  /// Keeps the connections to evicted nodes open, sends the summaries that are due, and returns the time of
+  /// Keeps the connections to waiting nodes open, sends the summaries that are due, and returns the time of
   /// the next call.
   Time poll(Time now);
 
  private:
+  void add_subscription(const Address& source, std::uint64_t request_id);
   void send_summary(const Address& address);
   Time inform_superseded_members(Time now);
   Time invite_writers(Time now);
-  void update_evicted_nodes(const ViewPointer& view);
+  void update_waiting_nodes(const ViewPointer& view);
   void start_evaluation(const Address& source, std::uint64_t request_id, ProposalRequest request);
   RunSummary make_summary();
   [[nodiscard]] MemberReport make_member_report(const StatusRequest& request) const;
@@ -59,9 +60,9 @@ class ToolServer {
   ProcessNonce nonce_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
-  /// Evicted nodes without the job directory. One that is paused reads the run's end from its socket when it
-  /// resumes, even if every member has exited by then.
-  std::map<ProcessNonce, Address> evicted_nodes_;
+  /// Processes without the job directory that are in no view: joiners and evicted nodes. One that is paused
+  /// reads the run's end from its socket when it resumes, even if every member has exited by then.
+  std::set<Address> waiting_nodes_;
   Time keep_alive_time_{};
   std::set<Address> superseded_members_;
   Backoff notice_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(5)};

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from processes import wait_until
+from processes import poll_condition, wait_until
 
 EXPECTED_RESULT = 64
 
@@ -239,3 +239,20 @@ def test_search_whose_only_value_is_1_is_compared(cluster):
     start_node_with_max_value(cluster, 1, worker_count=0).wait_for_event("joined")
     assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count=1))
     cluster.kill_processes()
+
+
+def test_seed_joiner_in_make_search_learns_the_result(cluster):
+    founder = start_idle_founder(cluster)
+    options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+    (cluster.directory / "block").touch()
+    joiner = cluster.start_node(*options, "--job-dir", "joiner", worker_count=0)
+    wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
+    # The pause extends the joiner's make_search beyond that of the node with workers.
+    cluster.signal_nodes([joiner], signal.SIGSTOP)
+    (cluster.directory / "block").unlink()
+    for node in (cluster.start_node(worker_count=1), founder):
+        node.assert_exit_code(0)
+    joiner.send_signal(signal.SIGCONT)
+    assert poll_condition(lambda: joiner.get_exit_code() == 0, 5), "the joiner has no result after 5 s"
+    assert not joiner.read_events("joined")
+    assert joiner.read_stdout() == founder.read_stdout() != ""
