@@ -346,14 +346,14 @@ void check_result_fingerprints(std::vector<std::string> node_command, bool is_ex
     return;
   }
   // The nodes have just verified the solution file, which a quiet one does not read.
-  node_command.insert(node_command.begin() + 2, "--lifeline-quiet");
+  node_command.insert(node_command.begin() + 2, {"--lifeline-quiet", "--lifeline-job-check"});
   std::string cause;
   try {
     run_subprocess(node_command);
     return;
   } catch (const SubprocessError& error) {
     cause = error.what();
-    if (cause.find(other_job_phrase) != std::string::npos) {
+    if (error.exit_code == to_number(ExitCode::other_job)) {
       throw;
     }
   } catch (const std::system_error& error) {

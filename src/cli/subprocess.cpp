@@ -93,7 +93,7 @@ std::string run_subprocess(std::vector<std::string> arguments) {
   int wait_status = 0;
   if (::waitpid(pid, &wait_status, 0) != pid || wait_status != 0) {
     const std::string text = errors.read_text();
-    throw SubprocessError(arguments.front(), text.substr(0, text.find_last_not_of('\n') + 1));
+    throw SubprocessError(arguments.front(), text.substr(0, text.find_last_not_of('\n') + 1), wait_status);
   }
   return output.read_text();
 }

@@ -243,6 +243,7 @@ class ProgramCommands {
                     uses_default_problem_);
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
+    add_flag_option(command, "--job-check", "", node_.is_job_check)->group("");
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
     add_integer_option(command, "--alias-port", "", node_.alias_port, 1, UINT16_MAX)->group("");
     add_text_option(command, "--requested-solution-path", "FILE", "", node_.solution_path)->group("");

@@ -9,6 +9,7 @@ enum class ExitCode : std::uint8_t {
   success = 0,    ///< The job finished, or the node left cleanly.
   failure = 1,    ///< The job failed or was cancelled, or the node could not join.
   bad_input = 2,  ///< Bad arguments or bad input.
+  other_job = 3,  ///< Only for `lifeline submit`. See NodeSettings::is_job_check.
   suspended = 75,
 };
 

@@ -78,6 +78,9 @@ class NodeProcess {
       exit_code = *step;
     } catch (const ArgumentError& error) {
       exit_code = report_error(error.what(), ExitCode::bad_input);
+    } catch (const OtherJobError& error) {
+      exit_code =
+          report_error(error.what(), settings_.is_job_check ? ExitCode::other_job : ExitCode::failure);
     } catch (const InputError& error) {
       exit_code = report_error(error.what(), ExitCode::bad_input);
     } catch (const std::exception& error) {
@@ -282,16 +285,18 @@ class NodeProcess {
                 state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
     } catch (const SupersededError&) {
       return std::nullopt;
-    } catch (const UnreadableJobError& error) {
-      if (is_superseded(run_number)) {
+    } catch (const std::exception& error) {
+      if (is_known_superseded(run_number)) {
         return std::nullopt;  // A later run may have deleted the files that this one has looked for.
       }
-      directory_.delete_run_nonces(run_number);  // The rest of a transfer may bring a run with this number.
-      directory_.write_run_end(run_number, {.kind = RunEndKind::unreadable, .cause = error.what()});
-      throw;
-    } catch (const std::exception& error) {
+      const bool is_unreadable = dynamic_cast<const UnreadableJobError*>(&error) != nullptr;
+      if (is_unreadable) {
+        directory_.delete_run_nonces(run_number);  // The rest of a transfer may bring a run with this number.
+      }
       // The run never had a member, so another node can found the next one without a timeout.
-      directory_.write_run_end(run_number, {.kind = RunEndKind::vacated, .cause = error.what()});
+      directory_.write_run_end(
+          run_number,
+          {.kind = is_unreadable ? RunEndKind::unreadable : RunEndKind::vacated, .cause = error.what()});
       throw;
     }
     return session ? serve_run(*session, run_number) : std::nullopt;
@@ -346,9 +351,9 @@ class NodeProcess {
                                   .failed_start_count = failed_start_count_,
                                   .lease = job.settings.lease,
                                   .superseded_members = std::move(superseded_members)});
-    if (!session->wait_for_search(job, point.state, [&] { return is_superseded(job.run_number); })) {
+    if (!session->wait_for_search(job, point.state, [&] { return is_known_superseded(job.run_number); })) {
       session.reset();
-      if (!is_superseded(job.run_number)) {
+      if (!is_known_superseded(job.run_number)) {
         directory_.write_run_end(job.run_number, {.kind = RunEndKind::vacated,
                                                   .cause = "its founder has left during make_search"});
       }
@@ -366,9 +371,13 @@ class NodeProcess {
 
   /// Whether the directory holds a result or a run after `run_number`.
   [[nodiscard]] bool is_superseded(std::uint32_t run_number) const {
+    const DirectoryState state = directory_.read_unchecked_state();
+    return state.result || state.run_number > run_number;
+  }
+
+  [[nodiscard]] bool is_known_superseded(std::uint32_t run_number) const {
     try {
-      const DirectoryState state = directory_.read_unchecked_state();
-      return state.result || state.run_number > run_number;
+      return is_superseded(run_number);
     } catch (const std::system_error&) {
       return false;  // The outage may end before `make_search` does.
     }

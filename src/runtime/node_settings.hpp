@@ -38,6 +38,9 @@ struct NodeSettings {
   Duration leave_timeout = std::chrono::seconds(10);
   Duration join_timeout = std::chrono::seconds(60);
   std::filesystem::path event_log_path;
+  /// `lifeline submit` has started the node only to compare it with the job in the directory, which has
+  /// ended.
+  bool is_job_check = false;
   bool prints_json = false;
   bool is_quiet = false;  ///< A launcher reports how the job ended, and handles a second Ctrl-C.
 

@@ -188,7 +188,13 @@ void keep_replaced_result(const std::filesystem::path& directory) {
        ++number) {
     path = directory / fmt::format("{}.{}", replaced_result_name, number);
   }
-  link_unless_present(directory / result_name, path);
+  try {
+    link_unless_present(directory / result_name, path);
+  } catch (const std::system_error& error) {
+    if (error.code().value() != ENOENT) {  // Else `lifeline restart` has just deleted it.
+      throw;
+    }
+  }
 }
 
 /// R132: returns the latest run of `directory` that has not replaced the run of `document`.
@@ -427,9 +433,10 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
         is_other_build && !(state.result && state.result->state == RunState::finished);
     const bool is_other_problem = !fingerprints.problem.empty() && recorded.problem != fingerprints.problem;
     const char* const other_difference = is_other_problem ? "problem" : "id";
-    throw std::runtime_error(fmt::format(
-        "refused: {} {} {}; {}{}", (state.result ? get_result_path() : get_description_path()).string(),
-        other_job_phrase, is_other_build ? "program" : other_difference, *mismatch,
+    throw OtherJobError(fmt::format(
+        "refused: {} holds a job with a different {}; {}{}",
+        (state.result ? get_result_path() : get_description_path()).string(),
+        is_other_build ? "program" : other_difference, *mismatch,
         can_accept_build
             ? "; `lifeline restart --accept-build` lets a new build resume a job that is not running"
             : ""));
@@ -557,7 +564,11 @@ void JobDirectory::sync_job(const std::string& problem_fingerprint) const {
        {path_ / token_name, path_ / description_name, get_problem_path(problem_fingerprint), path_}) {
     sync_path(path);
   }
-  // The job directory's own name. Its parent need not be readable.
+  sync_own_name();
+}
+
+/// The parent need not be readable.
+void JobDirectory::sync_own_name() const {
   if (get_file_system().check_access(path_ / "..", R_OK) == 0) {
     sync_path(path_ / "..");
   }
@@ -663,6 +674,7 @@ ResultDocument JobDirectory::write_result(
                           [this](const auto&... arguments) { return write_job_file(arguments...); });
   if (!is_temporary_) {  // The writer of an existing file may have died before this.
     sync_path(path_);
+    sync_own_name();
   }
   return std::move(existing ? *existing : document);
 }

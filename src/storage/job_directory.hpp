@@ -33,9 +33,6 @@ namespace lifeline::detail {
 
 inline constexpr Duration contact_refresh_interval = std::chrono::seconds(1);
 
-/// Identifies the error of JobDirectory::check_fingerprints in the output of a node.
-inline constexpr std::string_view other_job_phrase = "holds a job with a different";
-
 struct RunContacts {
   std::vector<Address> addresses;  ///< Empty while the founder loads a snapshot.
   std::uint64_t lease_ms = 0;
@@ -70,6 +67,12 @@ struct DirectoryState {
 
 /// The job has saved work that cannot be read. The message names the files, and says how to go on.
 class UnreadableJobError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The directory belongs to another program or problem.
+class OtherJobError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
@@ -122,7 +125,7 @@ class JobDirectory {
   /// Returns the N of every entry run-N, also of those that are not in sequence and so belong to no run.
   [[nodiscard]] std::vector<std::uint32_t> list_run_numbers() const;
 
-  /// Throws std::runtime_error, with the differences, if `state` belongs to another program or problem.
+  /// Throws OtherJobError, with the differences, if `state` belongs to another program or problem.
   void check_fingerprints(const DirectoryState& state, const Fingerprints& fingerprints) const;
 
   /// Records the job unless one is recorded already, and returns the recorded one. Throws like
@@ -195,6 +198,7 @@ class JobDirectory {
 
  private:
   [[nodiscard]] DirectoryState read_files_once() const;
+  void sync_own_name() const;
   void check_fence() const;
   [[nodiscard]] std::string get_pending_prefix() const;
   ResultDocument write_result(ResultDocument document,

@@ -66,6 +66,16 @@ void check_partial_file(const JobDirectory& directory, const JobDescription& des
   }
 }
 
+/// Precedes the listing of `snapshots`: a writer may have died before it synced the name of its manifest.
+void sync_manifests(const SnapshotCatalog& catalog, const std::vector<SnapshotName>& snapshots,
+                    const std::vector<SnapshotName>& listed_snapshots) {
+  for (const SnapshotName snapshot : snapshots) {
+    if (std::ranges::count(listed_snapshots, snapshot) == 0) {
+      sync_path(catalog.get_snapshot_path(snapshot));
+    }
+  }
+}
+
 }  // namespace
 
 std::string describe_snapshot(SnapshotName snapshot) {
@@ -206,6 +216,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
 void SnapshotCatalog::record_choice(JobDescription description, std::uint32_t run_number,
                                     const SnapshotChoice& choice) const {
   description.run_number = run_number;
+  sync_manifests(*this, choice.snapshots, description.snapshots);
   description.snapshots = choice.snapshots;
   description.directory_inode = read_inode_number(directory_->get_path());
   directory_->restrict_to_run(run_number).write_description(description);
@@ -236,6 +247,7 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
     const std::vector<SnapshotName> listed_snapshots =
         std::exchange(description->snapshots, {snapshots.begin(), first_displaced});
     try {
+      sync_manifests(*this, description->snapshots, listed_snapshots);
       directory_->restrict_to_run(snapshot.run_number).write_description(*description);
       record_solution_size(*directory_, *description, snapshot);
     } catch (const SupersededError&) {
