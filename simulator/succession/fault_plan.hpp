@@ -23,7 +23,7 @@ class FaultPlan {
  public:
   explicit FaultPlan(Random& random);
 
-  std::optional<FaultKind> draw_fault(const FileCall& call);
+  std::optional<FaultKind> draw_fault(const FileCall& call, const SimulatedProcess& process);
 
  private:
   /// Returns the probability for the calls of this kind on names of this kind.
@@ -32,6 +32,9 @@ class FaultPlan {
   Random* random_;
   std::vector<FaultKind> kinds_;
   double focus_share_;
+  double second_fault_probability_;
+  /// By process: the number of calls for which a fault still makes a second one likely.
+  std::map<std::uint32_t, int> exposed_call_counts_;
   std::map<std::pair<CallKind, std::string>, double> probabilities_;
 };
 

@@ -11,9 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Of the file times.
-constexpr Duration clock_tick = std::chrono::milliseconds(4);
-
 /// Returns the components of `path` below the mount point.
 std::vector<std::string> split_path(const fs::path& path) {
   std::vector<std::string> names;
@@ -46,6 +43,7 @@ ModelFileSystem::ModelFileSystem(ThreadScheduler& scheduler, Random& random, boo
     : scheduler_(&scheduler),
       random_(&random),
       is_nfs_(is_nfs),
+      clock_tick_(random.draw_element<Duration>({std::chrono::milliseconds(4), std::chrono::seconds(1)})),
       on_call_(std::move(on_call)),
       previous_file_system_(&replace_file_system(*this)),
       root_(make_inode(S_IFDIR | 0755)) {
@@ -106,7 +104,7 @@ InodePointer ModelFileSystem::make_inode(mode_t mode) {
 
 void ModelFileSystem::change_names(Inode& directory, const NameChange& change) {
   const Time previous_change_time =
-      std::exchange(directory.change_time, scheduler_->get_monotonic_time() / clock_tick * clock_tick);
+      std::exchange(directory.change_time, scheduler_->get_monotonic_time() / clock_tick_ * clock_tick_);
   directory.change_names(change);
   if (is_nfs_) {
     directory.sync_changes();

@@ -109,6 +109,7 @@ class ModelFileSystem : public FileSystem {
   ThreadScheduler* scheduler_;
   Random* random_;
   bool is_nfs_;
+  Duration clock_tick_;  ///< Of the ctimes.
   CallHandler on_call_;
   FileSystem* previous_file_system_;
   std::uint64_t inode_count_ = 0;

@@ -205,7 +205,7 @@ void ModelSession::store_result() {
   }
   if (completion->is_final && !host_->get_process().is_dead) {
     world_->trace_event("releases the held replies");
-    world_->checker->on_acknowledgement(options_.run_number, run_->state->updates);
+    world_->checker->on_final_result(options_.run_number);
   }
 }
 

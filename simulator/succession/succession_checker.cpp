@@ -16,6 +16,7 @@ void SuccessionChecker::on_run_start(std::uint32_t run_number) {
   if (!runs_.try_emplace(run_number).second) {
     report_violation("one founder", fmt::format("run {} starts twice", run_number));
   }
+  check_succession();
 }
 
 void SuccessionChecker::on_restore(std::uint32_t run_number, const JobState& state) {
@@ -32,8 +33,14 @@ void SuccessionChecker::on_acknowledgement(std::uint32_t run_number, std::span<c
 }
 
 void SuccessionChecker::on_saved_snapshot(std::uint32_t run_number, std::uint64_t task_count) {
+  has_saved_work_ = true;
   std::uint64_t& promised_count = runs_.at(run_number).promised_state.task_count;
   promised_count = std::max(promised_count, task_count);
+  check_succession();
+}
+
+void SuccessionChecker::on_final_result(std::uint32_t run_number) {
+  runs_.at(run_number).has_final_result = true;
   check_succession();
 }
 
@@ -49,6 +56,11 @@ void SuccessionChecker::check_succession() {
             "lost update",
             fmt::format("run {} has acknowledged {} updates, and run {} starts without some of them",
                         run->first, promised.updates.size(), later_number));
+      }
+      if (run->second.has_final_result) {
+        report_violation("lost update",
+                         fmt::format("the result of run {} has released replies, and run {} starts",
+                                     run->first, later_number));
       }
       if (restored && restored->task_count < promised.task_count) {
         report_violation("lost work",

@@ -25,6 +25,8 @@ class SuccessionChecker {
   /// A client has got the reply to the last of `updates`, and may have read the others.
   void on_acknowledgement(std::uint32_t run_number, std::span<const std::uint64_t> updates);
   void on_saved_snapshot(std::uint32_t run_number, std::uint64_t task_count);
+  /// The stored result releases replies that depend on all tasks, so no later run may start.
+  void on_final_result(std::uint32_t run_number);
 
   /// A process exits with `document`. `has_stored` is whether it was that document's writer.
   void on_reported_result(const ResultDocument& document, bool has_stored);
@@ -42,11 +44,13 @@ class SuccessionChecker {
     return runs_.empty() ? 0 : runs_.rbegin()->first;
   }
   [[nodiscard]] const std::optional<ResultDocument>& get_stored_result() const { return result_; }
+  [[nodiscard]] bool has_saved_work() const { return has_saved_work_; }
   [[nodiscard]] bool is_finished() const { return result_ && result_->state == RunState::finished; }
 
  private:
   struct RunHistory {
     std::optional<JobState> restored_state;
+    bool has_final_result = false;
     JobState
         promised_state;  ///< The tasks of its latest saved snapshot, and the updates that it acknowledged.
   };
@@ -62,6 +66,7 @@ class SuccessionChecker {
   InodePointer description_inode_;
   std::optional<ResultDocument> result_;
   bool is_result_confirmed_ = false;
+  bool has_saved_work_ = false;
   std::set<std::string> stored_result_texts_;
   std::uint32_t reopened_run_number_ = 0;
   std::optional<std::string> violation_;

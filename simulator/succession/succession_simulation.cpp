@@ -110,9 +110,11 @@ class SuccessionSimulation {
   void start_node() {
     NodeSettings settings{
         .job_directory = directory_.get_path(),
-        .problem = "problem",
         .job = {.recovery_timeout = recovery_timeout_, .snapshot_interval = snapshot_interval_},
         .join_timeout = 24h};
+    if (!checker_.has_saved_work() || random_.draw_boolean(0.5)) {
+      settings.problem = "problem";
+    }
     start_process(false, [this, settings = std::move(settings)] {
       ModelHost host(world_, settings, construction_duration_);
       host.run_process();
@@ -143,7 +145,7 @@ class SuccessionSimulation {
   }
 
   void perform_random_action() {
-    if (!random_.draw_boolean(action_probability_)) {
+    if (options_->choose_fault || !random_.draw_boolean(action_probability_)) {
       return;
     }
     const std::shared_ptr<ModelRun> run =
@@ -208,8 +210,10 @@ class SuccessionSimulation {
     ++call_count_;
     checker_.check_files();
     SimulatedProcess& process = scheduler_.get_current_process();
-    const std::optional<FaultKind> kind =
-        get_monotonic_time() < fault_end_time_ ? fault_plan_.draw_fault(call) : std::nullopt;
+    std::optional<FaultKind> kind;
+    if (get_monotonic_time() < fault_end_time_) {
+      kind = options_->choose_fault ? options_->choose_fault(call) : fault_plan_.draw_fault(call, process);
+    }
     CallFault fault = kind ? inject_fault(*kind, call, process) : CallFault{};
     scheduler_.sleep_for(call.kind == CallKind::rename && rename_duration_ > 0s
                              ? rename_duration_

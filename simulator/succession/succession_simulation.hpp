@@ -3,7 +3,7 @@
 
 #include <ostream>
 
-#include "succession/model_file_system.hpp"
+#include "succession/fault_plan.hpp"
 
 namespace lifeline::detail::succession {
 
@@ -11,6 +11,8 @@ struct SuccessionOptions {
   std::uint64_t seed = 1;
   std::ostream* trace = nullptr;
   bool traces_calls = false;
+  /// For scenarios: replaces the random faults and actions.
+  std::function<std::optional<FaultKind>(const FileCall&)> choose_fault;
   /// For mutation tests: may change the outcome of each file call, after the faults of the seed.
   std::function<void(const FileCall&, CallFault&)> mutate_call;
 };

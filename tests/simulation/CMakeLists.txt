@@ -6,3 +6,5 @@ lifeline_add_test(simulation_test LABEL simulation TIMEOUT 600
           finished_round_test.cpp seed_member_test.cpp snapshot_cost_test.cpp large_job_test.cpp
           evicted_replica_test.cpp uncommitted_update_test.cpp
   DEPENDS lifeline_simulation)
+
+lifeline_add_test(succession_test LABEL simulation TIMEOUT 600 SOURCES succession_test.cpp DEPENDS lifeline_succession)

@@ -48,6 +48,27 @@ TEST(WriteFence, CheckDetectsUnfencedWrites) {
   EXPECT_GT(count_late_writes(false), 0U);
 }
 
+TEST(WriteFence, R65LateRestartDeletesNoResultOfALaterRun) {
+  const View view{.outcome = {.state = RunState::finished, .text = SharedBytes("42")}};
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const TemporaryDirectory root("lifeline-test-");
+    const JobDirectory directory(root.get_path());
+    ASSERT_TRUE(directory.claim_run(1));
+    const auto delete_result = [&] {
+      try {
+        directory.restrict_to_run(1).delete_result();
+      } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch)
+      }
+    };
+    const auto finish_job = [&] {
+      ASSERT_TRUE(directory.claim_run(2));
+      directory.record_result(make_result_document(view, {.run_number = 2}, 0));
+    };
+    run_interleaved({{.run = delete_result}, {.run = finish_job}}, {.seed = seed});
+    ASSERT_TRUE(directory.read_result()) << "seed " << seed;
+  }
+}
+
 TEST(WriteFence, R132UnclaimedRunNumberDoesNotPassTheFence) {
   const TemporaryDirectory root("lifeline-test-");
   const JobDirectory directory(root.get_path());
