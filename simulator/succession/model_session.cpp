@@ -161,7 +161,7 @@ void ModelSession::probe_contact(const Address& address) {
   }
 }
 
-MemberStatus ModelSession::get_member_status() const {
+RunMembership ModelSession::get_membership() const {
   if (!run_ || run_->find_member(id_) == nullptr) {
     return {};
   }
@@ -176,9 +176,9 @@ ModelSession::Verdict ModelSession::poll_directory() {
         contacts && std::exchange(contacts_, contacts->addresses) != contacts->addresses) {
       contact_status_.are_all_absent = false;
     }
-    reason = watch_.judge_observation(*observation, get_member_status(), contact_status_, now);
+    reason = watch_.judge_observation(*observation, get_membership(), contact_status_, now);
   }
-  watch_.poll(get_member_status(), now);
+  watch_.poll(get_membership(), now);
   return reason;
 }
 

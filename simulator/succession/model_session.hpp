@@ -31,7 +31,7 @@ class ModelSession final : public Session {
   Verdict poll_directory();
   [[nodiscard]] bool is_responsive(const ModelMember& member) const;
   [[nodiscard]] bool has_quorum(const ModelRun& run) const;
-  [[nodiscard]] MemberStatus get_member_status() const;
+  [[nodiscard]] RunMembership get_membership() const;
   void store_result();
 
   ModelHost* host_;

@@ -43,7 +43,7 @@ DirectoryAgent::DirectoryAgent(NodeHost& host, std::uint32_t run_number, Backgro
       joiner_interval_(joiner_backoff_.take_delay()),
       last_pass_time_(get_monotonic_time()) {}
 
-Time DirectoryAgent::poll(const MemberStatus& member, const StartWatch& start_watch,
+Time DirectoryAgent::poll(const RunMembership& member, const StartWatch& start_watch,
                           const RunLiveness& liveness, Time now) {
   const bool is_member = member.id != NodeId::none;
   const ViewPointer view = is_member ? member.view : nullptr;
@@ -87,7 +87,7 @@ Time DirectoryAgent::poll(const MemberStatus& member, const StartWatch& start_wa
   return never;
 }
 
-RunContacts DirectoryAgent::make_contacts(const MemberStatus& member, const StartWatch& start_watch,
+RunContacts DirectoryAgent::make_contacts(const RunMembership& member, const StartWatch& start_watch,
                                           Time now) {
   const View& view = *member.view;
   RunContacts contacts{.addresses = sample_contacts(view, random_generator_),

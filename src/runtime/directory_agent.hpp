@@ -18,7 +18,7 @@ namespace lifeline::detail {
 NodeId get_contact_writer(const View& view);
 
 /// What a node knows of its run. The other fields are meaningful only with an `id`.
-struct MemberStatus {
+struct RunMembership {
   NodeId id = NodeId::none;
   ViewPointer view;
   const JobDefinition* job = nullptr;
@@ -39,7 +39,8 @@ class DirectoryAgent {
   DirectoryAgent(NodeHost& host, std::uint32_t run_number, BackgroundThread& disk_thread);
 
   /// Starts a pass if one is due, and returns the time of the next call.
-  Time poll(const MemberStatus& member, const StartWatch& start_watch, const RunLiveness& liveness, Time now);
+  Time poll(const RunMembership& member, const StartWatch& start_watch, const RunLiveness& liveness,
+            Time now);
 
   [[nodiscard]] bool is_writer() const { return is_writer_; }
 
@@ -57,7 +58,7 @@ class DirectoryAgent {
     bool has_reported_error = false;  ///< Disk thread only.
   };
 
-  RunContacts make_contacts(const MemberStatus& member, const StartWatch& start_watch, Time now);
+  RunContacts make_contacts(const RunMembership& member, const StartWatch& start_watch, Time now);
   void flag_seed_members();
   void start_pass(std::optional<RunContacts> contacts, bool needs_write_test);
 

@@ -315,7 +315,7 @@ void RunSession::log_event(std::string_view event, std::string_view detail) {
       event == "left" || event == "fenced" ? std::optional(collect_statistics()) : std::nullopt);
 }
 
-MemberStatus RunSession::get_member_status() const {
+RunMembership RunSession::get_membership() const {
   if (node_.get_id() == NodeId::none) {
     return {};
   }
@@ -475,7 +475,7 @@ void RunSession::on_connection_refused(const Address& address) {
 
 void RunSession::on_observation(const DirectoryObservation& observation, Time now) {
   const std::optional<RunContacts>& contacts = observation.state.contacts;
-  const MemberStatus member = get_member_status();
+  const RunMembership member = get_membership();
   if (member.id == NodeId::none && contacts) {
     prober_.set_contacts(contacts->addresses);
   }
@@ -527,7 +527,7 @@ Time RunSession::poll() {
     if (const std::optional<DirectoryObservation> observation = run_watch_->take_observation()) {
       on_observation(*observation, now);
     }
-    next_time = std::min(next_time, run_watch_->poll(get_member_status(), now));
+    next_time = std::min(next_time, run_watch_->poll(get_membership(), now));
   }
   check_state();
   return next_time;

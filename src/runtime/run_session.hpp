@@ -85,7 +85,7 @@ class RunSession final : public Session, private Environment {
   TransportCallbacks make_transport_callbacks();
   DiskClientLog::Callbacks make_log_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
-  [[nodiscard]] MemberStatus get_member_status() const;
+  [[nodiscard]] RunMembership get_membership() const;
   [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);

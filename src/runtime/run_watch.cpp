@@ -28,7 +28,7 @@ bool RunWatch::is_superseded(const DirectoryState& state) const {
 }
 
 std::optional<SessionEnd::Reason> RunWatch::judge_observation(const DirectoryObservation& observation,
-                                                              const MemberStatus& member,
+                                                              const RunMembership& member,
                                                               const ContactStatus& contacts, Time now) {
   if (is_superseded(observation.state)) {
     return SessionEnd::Reason::superseded;

@@ -21,7 +21,7 @@ class RunWatch {
            BackgroundThread& lock_thread);
 
   /// Returns the time of the next call.
-  Time poll(const MemberStatus& member, Time now) {
+  Time poll(const RunMembership& member, Time now) {
     return agent_.poll(member, start_watch_, liveness_, now);
   }
   void request_pass() { agent_.request_pass(); }
@@ -29,7 +29,7 @@ class RunWatch {
 
   /// Returns why the session must end, if it must.
   std::optional<SessionEnd::Reason> judge_observation(const DirectoryObservation& observation,
-                                                      const MemberStatus& member,
+                                                      const RunMembership& member,
                                                       const ContactStatus& contacts, Time now);
 
   /// For SessionEnd::liveness.
