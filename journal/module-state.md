@@ -26,3 +26,18 @@ may be a setting, or say that a native library is initialized, which it is not o
 The same comparison fails for libraries. They hold caches, thread counts and random generators that differ in each process, and a copy of `mpmath.mp` would not be the object that mpmath's functions use.
 So a difference is refused, and only for the members that the user's source code names. A script and a module that use NumPy, SciPy, pandas, SymPy, NetworkX, mpmath, Matplotlib and pymatgen got no false refusal.
 What a library's function stores in native memory, or in an object that the user never names, remains invisible, and the manual says so.
+
+## Identity
+
+A model that tested this found that the search's pickle still *copied* objects of a module. After `from model import IRON`, `ENERGIES.get(IRON, 0)` was 0 on the node. A stolen task lost the identity
+of a sentinel in the same way, so that result depended on timing. The rule is now that a pickle refers to an object that every process already has, by the steps from a variable or from the search.
+
+| Option | Outcome |
+|---|---|
+| Put the search into the groups | It replaces objects that have not changed, and does nothing for tasks. |
+| Number the objects by the memo of a pickler | The order of a set of such objects depends on their addresses, so two nodes could swap two of them. |
+| **A path of indices and fields** | Chosen. It does not lead through sets or the objects of libraries. |
+
+A task refers only to objects that are equal only to themselves, and only while their fields are unchanged, since `make_root` may change an object of the search and return it.
+
+The order of a set of strings cannot be sent: the caller's hash seed is not known, and even an equal one does not keep the order in a rebuilt set.

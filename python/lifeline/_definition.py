@@ -11,8 +11,8 @@ import types
 from typing import Any, TypedDict
 
 from ._libraries import capture_library_state
-from ._pickling import compute_digest, dump_search
-from ._variables import capture_module_state, is_own_module
+from ._pickling import compute_digest, dump_search, get_pickler_class
+from ._variables import capture_module_state, index_own_objects, is_own_module
 
 STANDARD_DIRECTORY = os.path.dirname(linecache.__file__) + "/"
 
@@ -66,16 +66,18 @@ def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:
 
 def make_definition(search: object, kind: str, process_state: list[str]) -> tuple[Header, bytes]:
     """Return the header and all of the definition."""
+    get_pickler_class()  # Its import adds modules.
+    modules = describe_modules()
+    own_paths = {name: path for name, (path, _) in modules.items() if is_own_module(path)}
+    module_objects = index_own_objects(own_paths.keys(), process_state)
     try:
-        pickled_search, definitions = dump_search(search)
+        pickled_search, definitions = dump_search(search, module_objects)
     except Exception as error:
         error.add_note(
             "Nodes get the search as a pickle, with the global variables that its methods use. Create "
             "whatever cannot be pickled in an imported module, or in a `functools.cached_property`."
         )
         raise
-    modules = describe_modules()
-    own_paths = {name: path for name, (path, _) in modules.items() if is_own_module(path)}
     module_state = capture_module_state(own_paths.keys(), process_state)
     library_state = capture_library_state(own_paths, process_state)
     header = Header(

@@ -13,7 +13,8 @@ from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from ._module_pickling import SCALAR_TYPES, get_namespace
+from ._module_pickling import get_namespace
+from ._references import SCALAR_TYPES
 from ._values import is_numpy_instance
 from ._variables import is_process_state, make_refusal
 
@@ -89,10 +90,11 @@ def describe_library(module_name: str, identifiers: Collection[str]) -> dict[str
     is_standard = module_name.partition(".")[0] in sys.stdlib_module_names  # Its data describes the process.
     for key, value in get_namespace(module).items():
         name = f"{module_name}.{key}"
-        is_private_number = key[:1] == "_" and type(value) in (int, float)  # A setter may have assigned it.
+        # A setter may have assigned such a number.
+        is_private_number = not is_standard and key[:1] == "_" and type(value) in (int, float)
         if not key.startswith("__") and (key in identifiers or is_private_number):
             settings.update(list_code(name, value, identifiers))
-            settings.update(() if is_standard else list_data(name, value))
+            settings.update(() if is_standard and type(value) not in (int, float) else list_data(name, value))
     if module_name == "decimal":
         for key in ("prec", "rounding"):
             settings[f"decimal.getcontext.{key}"] = repr(getattr(module.getcontext(), key))

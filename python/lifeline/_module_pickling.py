@@ -15,8 +15,8 @@ from collections.abc import Container
 from typing import Any, NamedTuple
 
 from ._pickling import LRU_CACHE_TYPE, DigestMixin, find_definition, get_pickler_class, make_cached_function
+from ._references import SCALAR_TYPES
 
-SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
 # Their identity does not matter, or a pickle refers to them by name.
 UNSHARED_TYPES = (
     *SCALAR_TYPES,

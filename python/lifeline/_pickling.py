@@ -12,9 +12,12 @@ import sys
 import types
 from typing import Any
 
+from ._references import SEARCH_ROOT, Reference, constants, find_constant, make_resolver
+
 # The classes and functions that came with the search, by module and qualified name.
 definitions: dict[tuple[str, str], Any] = {}
 
+EMPTY_CELL = types.CellType()
 LRU_CACHE_TYPE = type(functools.cache(id))
 # cloudpickle 2 copies these, and a dataclass of the script then has no `fields()`.
 DATACLASS_SENTINEL_NAMES = {
@@ -53,7 +56,10 @@ def get_pickler_class() -> Any:
     cloudpickle: Any = importlib.import_module("cloudpickle")
 
     class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-        """Collects the definitions that it pickles by value, and refers to those of `known_definitions`."""
+        """Collects the definitions that it pickles by value, and refers to those of `known_definitions`.
+
+        With those of the search, as for a task, it also refers to the constants.
+        """
 
         def __init__(self, file: Any, known_definitions: dict[tuple[str, str], Any]) -> None:
             super().__init__(file, pickle.HIGHEST_PROTOCOL)
@@ -67,6 +73,8 @@ def get_pickler_class() -> Any:
                 return functools.cached_property, (value.func,), {"attrname": value.attrname}
             if issubclass(type(value), types.ModuleType):  # cloudpickle refuses a subclass.
                 return self.dispatch_table[types.ModuleType](value)
+            if self.known_definitions is definitions and (reference := constants.find_reference(value)):
+                return find_constant, (reference,)
             if id(value) in DATACLASS_SENTINEL_NAMES:
                 return find_definition, ("dataclasses", DATACLASS_SENTINEL_NAMES[id(value)])
             if not isinstance(value, (type, types.FunctionType)):
@@ -87,10 +95,15 @@ def dump_task(task: object) -> bytes:
     return file.getvalue()
 
 
-def dump_search(search: object) -> tuple[bytes, list[Any]]:
+def dump_search(search: object, module_objects: dict[int, Reference]) -> tuple[bytes, list[Any]]:
     """Return the input of load_search(), and the classes and functions that it contains."""
+
+    class SearchPickler(get_pickler_class()):  # type: ignore[misc]
+        def persistent_id(self, value: Any) -> Reference | None:
+            return module_objects.get(id(value))
+
     file = io.BytesIO()
-    pickler = get_pickler_class()(file, {})
+    pickler = SearchPickler(file, {})
     pickler.dump(search)
     contained_definitions = list(pickler.new_definitions)
     named_definitions = {get_definition_name(value): value for value in contained_definitions}
@@ -99,13 +112,31 @@ def dump_search(search: object) -> tuple[bytes, list[Any]]:
     return file.getvalue(), contained_definitions
 
 
+def add_search_constants(search: Any) -> None:
+    """They are in its fields, and in the classes, global variables and closures of its definitions."""
+    namespaces: list[Any] = []
+    for definition in definitions.values():
+        if isinstance(definition, type):
+            namespaces.append(sorted(vars(definition).items()))
+        else:
+            cells = [cell for cell in definition.__closure__ or () if cell != EMPTY_CELL]
+            variables = [item for item in definition.__globals__.items() if item[0] != "__builtins__"]
+            namespaces += [sorted(variables), definition.__defaults__, [cell.cell_contents for cell in cells]]
+    module_names = {"__main__", *constants.own_module_names, *(module_name for module_name, _ in definitions)}
+    constants.add_roots([(SEARCH_ROOT, (search, namespaces))], module_names)
+
+
 def load_search(pickled_search: bytes) -> Any:
-    unpickler = pickle.Unpickler(io.BytesIO(pickled_search))
+    class SearchUnpickler(pickle.Unpickler):
+        persistent_load = staticmethod(make_resolver())
+
+    unpickler = SearchUnpickler(io.BytesIO(pickled_search))
     search = unpickler.load()
     definitions.update(unpickler.load())
     for (_, qualified_name), value in definitions.items():
         if value.__qualname__ != qualified_name:  # cloudpickle omits that of a class.
             value.__qualname__ = qualified_name
+    add_search_constants(search)
     return search
 
 

@@ -13,11 +13,16 @@ from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from ._errors import InputError
-from ._module_pickling import VariableCodec, get_namespace, load_value
+from ._module_pickling import VariableCodec, get_namespace, index_library_objects, load_value
+from ._references import Reference, constants, index_module_objects
 
 INSTALLATION_DIRECTORIES = {"site-packages", "dist-packages"}
 # The interpreter makes or caches these members of a class.
 IMPLICIT_MEMBERS = {"__module__", "__annotations__", "__slotnames__", "__abstractmethods__", "_abc_impl"}
+IMPLICIT_VARIABLES = {
+    *vars(types.ModuleType("")),
+    *("__annotations__", "__builtins__", "__cached__", "__file__", "__path__", "__warningregistry__"),
+}
 SLOT_TYPES = (types.MemberDescriptorType, types.GetSetDescriptorType)
 
 # The name of the module, those of the enclosing classes, and that of the variable.
@@ -60,7 +65,7 @@ def list_members(owner: Any, path: Path) -> Iterator[tuple[Path, Any]]:
             is_implicit = name in IMPLICIT_MEMBERS or type(value) in SLOT_TYPES
         else:
             is_submodule = value is not None and value is sys.modules.get(f"{path[0]}.{name}")
-            is_implicit = is_submodule or (name.startswith("__") and name.endswith("__"))
+            is_implicit = is_submodule or name in IMPLICIT_VARIABLES
         if is_implicit:
             continue
         yield (*path, name), value
@@ -72,6 +77,17 @@ def list_members(owner: Any, path: Path) -> Iterator[tuple[Path, Any]]:
 def collect_variables(module_name: str, process_state: Collection[str]) -> dict[Path, Any]:
     members = list_members(sys.modules[module_name], (module_name,))
     return {path: value for path, value in members if not is_process_state(".".join(path), process_state)}
+
+
+def collect_all_variables(module_names: Iterable[str], process_state: Collection[str]) -> dict[Path, Any]:
+    return dict(item for name in module_names for item in collect_variables(name, process_state).items())
+
+
+def index_own_objects(module_names: Collection[str], process_state: Collection[str]) -> dict[int, Reference]:
+    if not module_names:
+        return {}
+    variables = collect_all_variables(module_names, process_state)
+    return index_module_objects(variables, {"__main__", *module_names}, index_library_objects(module_names))
 
 
 def group_variables(shared_ids: dict[Path, set[int]]) -> list[list[Path]]:
@@ -92,7 +108,7 @@ def group_variables(shared_ids: dict[Path, set[int]]) -> list[list[Path]]:
 
 def capture_module_state(module_names: Collection[str], process_state: list[str]) -> ModuleState:
     codec = VariableCodec(module_names)
-    values = dict(item for name in module_names for item in collect_variables(name, process_state).items())
+    values = collect_all_variables(module_names, process_state)
     variables, shared_ids = {}, {}
     for path, value in values.items():
         try:
@@ -142,6 +158,7 @@ class ModuleSynchronizer:
 
     def __init__(self, state: ModuleState) -> None:
         self.state = state
+        constants.own_module_names.update(state.variables)
         self.imported_names: list[str] = []  # Their code has run.
         self.new_names: list[str] = []  # Those that are not synchronized. Loading a group can add more.
         self.loaded_groups: dict[int, dict[Path, Any]] = {}
@@ -172,6 +189,10 @@ class ModuleSynchronizer:
             if variable and digest not in (earlier_digests.get(path), variable.digest):
                 self.load_group(path, variable)
         self.synchronize_new_modules()
+        library_objects = index_library_objects(self.state.variables)
+        for name in self.imported_names[len(earlier_names):]:
+            roots = collect_variables(name, self.state.process_state).items()
+            constants.add_roots(sorted(roots), {"__main__", *self.state.variables}, library_objects)
 
     def synchronize_new_modules(self) -> None:
         while self.new_names:

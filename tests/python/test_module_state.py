@@ -113,6 +113,7 @@ CHANGES = [
     ("model.Base.size = 7; del model.Derived.size", "model.Derived.size"),
     ("model.Replaced = type('Subclass', (model.Replaced,), {'size': 7})", "model.Replaced.size"),
     ("model.SITES += [model.Site()] * 6", "len(model.SITES) * model.INDICES.get(model.SITES[0], 0)"),
+    ("model.__scale__ = 7", "getattr(model, '__scale__', 1)"),
     ("del model.OPTIONAL", "getattr(model, 'OPTIONAL', 7)"),
     ("model.ADDED = 7", "getattr(model, 'ADDED', 1)"),
 ]
@@ -226,6 +227,88 @@ def test_nodes_run_the_imported_version_of_an_edited_file(tmp_path):
     assert evaluate_twice(tmp_path, statements, "model.get_scale()") == [1, 1]
 
 
+SPECIES = """
+    class Species:
+        __slots__ = ["partner"]
+    EMPTY, OPTIONS, IRON = object(), {"scale": 1}, Species()
+    IRON.partner = Species()
+    ENERGIES = {IRON: 1, IRON.partner: 2, Species(): 3}
+    def get_scale(): return OPTIONS["scale"]
+"""
+
+
+def test_search_shares_the_objects_of_its_modules(tmp_path):
+    write_modules(tmp_path, model=SPECIES)
+    statements = "import model\nfrom model import *\ncells, species = [EMPTY], list(ENERGIES)"
+    expression = """[
+        int(cells[0] is model.EMPTY), *(model.ENERGIES.get(key, 0) for key in species),
+        OPTIONS.update(scale=7) or get_scale(), OPTIONS.update(scale=1) or get_scale()]"""
+    assert evaluate_twice(tmp_path, statements, expression) == [[1, 1, 2, 3, 7, 1]] * 2
+
+
+def test_import_in_a_task_replaces_no_object_of_the_search(tmp_path):
+    write_modules(tmp_path, model=SPECIES, importer="from model import EMPTY")
+    statements = "import importer\nfrom model import EMPTY"
+    values = evaluate_twice(tmp_path, statements, "int(EMPTY is importer.EMPTY)", "", "import importer")
+    assert values == [1, 1]
+
+
+def test_stolen_tasks_keep_the_identity_of_constants(tmp_path):
+    write_modules(tmp_path, model=SPECIES)
+    source = """
+        import json, os, time, lifeline, model
+
+        class Site:
+            def __init__(self):
+                self.labels = []
+
+        VACANCY = object()
+
+        class Identities(lifeline.Search):
+            def __init__(self):
+                self.sites, self.root = [Site(), Site()], Site()
+
+            def make_root(self):
+                self.root.labels.append("changed")
+                return 0, model.EMPTY, model.IRON.partner, VACANCY, self.sites[1], self.root
+
+            def execute(self, task, context):
+                level, empty, species, vacancy, site, root = task
+                checks = [empty is model.EMPTY, species in model.ENERGIES, vacancy is VACANCY]
+                checks += [site is self.sites[1], root.labels == ["changed"]]
+                context.add([{tuple(checks)}, {os.getpid()}])
+                time.sleep(0.01)
+                for _ in range(2 if level < 7 else 0):
+                    context.spawn((level + 1, *task[1:]))
+
+        outcomes, pids = lifeline.run(Identities(), nodes=2, workers=2).result
+        print(json.dumps([list(outcomes), len(pids) > 1]))
+    """
+    assert run_script(tmp_path / "script.py", source) == [[[True] * 5], True]
+
+
+@pytest.mark.xfail(reason="the order of a set differs between processes", raises=AssertionError, strict=True)
+def test_order_of_a_set_agrees_with_the_values_derived_from_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "1")
+    write_modules(tmp_path, model="NAMES = set('abcdefghij')\nORDER = list(NAMES)")
+    assert evaluate_twice(tmp_path, "import model", "int(list(model.NAMES) == model.ORDER)") == [1, 1]
+
+
+@pytest.mark.xfail(reason="no pickle contains this state", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "source, statement, expression",
+    [
+        ("", "SCALE = 7", "globals().get('SCALE', 1)"),
+        ("class Base: pass", "class Derived(model.Base): pass", "len(model.Base.__subclasses__())"),
+        ("import numpy\nA = numpy.zeros(2)\nV = A[:1]", "model.A[1] = 1", "int(model.V.base is model.A)"),
+    ],
+)
+def test_nodes_get_state_that_no_variable_names(tmp_path, source, statement, expression):
+    write_modules(tmp_path, model=source)
+    expected_value, value = evaluate_twice(tmp_path, f"import model\n{statement}", expression)
+    assert value == expected_value
+
+
 def test_own_module_may_have_the_name_of_a_standard_one(tmp_path):
     write_modules(tmp_path, wave="SCALE = 1")
     assert evaluate_twice(tmp_path, "import wave\nwave.SCALE = 7", "wave.SCALE") == [7, 7]
@@ -296,6 +379,7 @@ LIBRARY = """
         ("library.context.set_precision(7)", "library.context._precision"),
         ("library.set_factor(7)", "library._factor"),
         ("numpy.sum = numpy.prod", "numpy.sum"),
+        ("math.pi = 3", "math.pi"),
         ("math.sqrt = math.cbrt", "math.sqrt"),
         ("decimal.getcontext().prec = 50", "decimal.getcontext.prec"),
     ],
