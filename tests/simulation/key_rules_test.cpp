@@ -155,10 +155,12 @@ TEST_P(KeyRules, R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated) {
 TEST_P(KeyRules, R42ALeaverWaitsForTheReceiptsOfRecordsThatAreTooLargeToKeep) {
   start_closure(8s);
   Process& leaver = get_other_node();
+  const NodeId id = leaver.get_id();
   block_large_record(leaver, 1s);
   get_faults().announce_leaves({&leaver});
   get_cluster().run_for(700ms);
-  EXPECT_FALSE(get_view().find_member(leaver.get_id())->has_stopped());
+  const Member* member = get_view().find_member(id);
+  EXPECT_TRUE(member != nullptr && !member->has_stopped());
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(leaver.get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
 }
