@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "instances/dispatching_program.hpp"
 #include "launcher/child_processes.hpp"
 #include "processes/template_server.hpp"
 #include "programs.hpp"
@@ -45,7 +46,7 @@ int run_program(const std::string& kind, std::vector<std::string> command,
   detail::get_program_command() = std::move(command);
   const ProgramPointer program = make_program(kind);
   if (detail::is_template_process()) {
-    detail::serve_template(*program, {.fork_process = fork_interpreter});
+    detail::serve_template(*detail::add_instance_support(program), {.fork_process = fork_interpreter});
   }
   std::vector<const char*> words(arguments.size());
   std::ranges::transform(arguments, words.begin(), [](const std::string& word) { return word.c_str(); });

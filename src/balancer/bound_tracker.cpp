@@ -93,7 +93,7 @@ void BoundTracker::poll() {
   strand_.run_completions();
   if (is_initiator_ && !wave_.is_running() && strand_.has_finished(strand_.get_last_ticket()) &&
       context_.is_due(last_wave_time_ + get_interval())) {
-    wave_.start_wave({.is_second_wave = false, .reported_epoch = reported_epoch_});
+    wave_.start_wave({.is_second_wave = false, .reported_epoch = reported_epoch_, .stored_result = {}});
   }
   wave_.poll();
 }
@@ -127,6 +127,9 @@ std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& q
   }
   if (!read_summary_) {
     read_summary_ = read_shards();
+    if (read_summary_ && !query.stored_result.empty()) {
+      read_summary_->results.push_back(query.stored_result);
+    }
   }
   // A busy shard always has some uncommitted entry, so the answer waits only for those that it has read.
   for (const auto& [shard, index] : read_indices_) {
@@ -191,8 +194,10 @@ void BoundTracker::on_wave_complete(const Query& query, const Summary& summary) 
   if (summary.shard_count != context_.get_view().count_task_shards() || !phase) {
     return;
   }
-  query.is_second_wave ? start_report(*phase, summary)
-                       : wave_.start_wave({.is_second_wave = true, .reported_epoch = reported_epoch_});
+  query.is_second_wave
+      ? start_report(*phase, summary)
+      : wave_.start_wave(
+            {.is_second_wave = true, .reported_epoch = reported_epoch_, .stored_result = stored_result_});
 }
 
 void BoundTracker::start_report(const Phase& phase, const Summary& summary) {

@@ -18,7 +18,8 @@ class BoundTracker {
  public:
   struct Query {
     bool is_second_wave;
-    Epoch reported_epoch;  ///< That of the initiator's latest report.
+    Epoch reported_epoch;       ///< That of the initiator's latest report.
+    SharedBytes stored_result;  ///< See set_stored_result().
   };
 
   struct Summary {
@@ -38,6 +39,10 @@ class BoundTracker {
 
   void on_view(const TreePosition& position, bool is_initiator);
   void poll();
+
+  /// Each node adds `result` to those of its shards in the initiator's further waves. It tells the reporter
+  /// what the job directory has already.
+  void set_stored_result(SharedBytes result) { stored_result_ = std::move(result); }
 
   /// The latest report that this node has made as the initiator.
   [[nodiscard]] const std::optional<ProgressReport>& get_report() const { return report_; }
@@ -69,6 +74,7 @@ class BoundTracker {
   /// What this node has read for the second wave, and the log indices that must commit before it answers.
   std::unique_ptr<Summary> read_summary_;
   std::vector<std::pair<ShardId, LogIndex>> read_indices_;
+  SharedBytes stored_result_;
   std::size_t result_size_ = 0;  ///< In the latest second wave.
   SnapshotId snapshot_ = 0;      ///< The latest that has started.
   Epoch snapshot_epoch_ = 0;

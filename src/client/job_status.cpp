@@ -46,6 +46,7 @@ std::string_view MemberStatus::get_state_name() const {
 void JobStatus::add_search_report(const std::optional<ProgressReport>& report) {
   if (report && (!search_report || report->get_version() > search_report->get_version())) {
     search_report = report;
+    search_report->progress.ended_instances.clear();  // They are on their way to `instances.jsonl`.
   }
 }
 

@@ -8,6 +8,7 @@
 #include "os/quantities.hpp"
 #include "os/system.hpp"
 #include "storage/invocation_json.hpp"
+#include "storage/json_members.hpp"
 #include "storage/progress_file.hpp"
 #include "storage/statistics_json.hpp"
 #include "topology/topology.hpp"
@@ -134,7 +135,12 @@ std::vector<std::pair<std::string, std::string>> describe_objective(const JobSta
       {"incumbent", progress.value},
       {"bound", progress.proven_bound},
       {"gap",
-       progress.gap.empty() ? "" : fmt::format("{:.3g}%", 100 * std::strtod(progress.gap.c_str(), nullptr))}};
+       progress.gap.empty() ? "" : fmt::format("{:.3g}%", 100 * std::strtod(progress.gap.c_str(), nullptr))},
+      {"instances",
+       progress.instances.empty()
+           ? ""
+           : fmt::format("{} of {} ended", get_json_member(progress.instances, R"("ended_count")"),
+                         get_json_member(progress.instances, R"("count")"))}};
   std::erase_if(items, [](const auto& item) { return item.second.empty(); });
   return items;
 }

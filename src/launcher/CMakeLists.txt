@@ -3,6 +3,7 @@ lifeline_add_layer(launcher
     child_processes.cpp
     command_line.cpp
     crash_printer.cpp
+    instance_parser.cpp
     job_monitors.cpp
     launcher.cpp
     libc_overrides.cpp
@@ -17,5 +18,6 @@ lifeline_add_layer(launcher
     search_check.cpp
     sequential_canceller.cpp
     sequential_solutions.cpp
+    shell_words.cpp
     thread_binding.cpp
   DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

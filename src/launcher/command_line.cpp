@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <span>
 #include <sstream>
 #include <utility>
 
@@ -22,14 +21,15 @@ int report_error(std::string_view message, ExitCode exit_code) {
   return to_number(exit_code);
 }
 
-/// CLI11 takes `--name=` for `--name`, whose value would then be the next word. Returns the words after the
-/// program's name in reverse order, as CLI::App::parse expects them.
-std::vector<std::string> split_empty_values(const CLI::App& application, int argc, const char* const* argv) {
+/// CLI11 takes `--name=` for `--name`, whose value would then be the next word. Returns the words in reverse
+/// order, as CLI::App::parse expects them.
+std::vector<std::string> split_empty_values(const CLI::App& application,
+                                            const std::vector<std::string>& arguments) {
   std::vector<std::string> words;
   const CLI::App* command = &application;
   bool is_value = false;
   bool has_options_ended = false;
-  for (const std::string word : std::span(argv, argc).subspan(std::min(argc, 1))) {
+  for (const std::string& word : arguments) {
     words.push_back(word);
     if (std::exchange(is_value, false) || has_options_ended) {
       continue;
@@ -105,6 +105,10 @@ CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI
       ->needs(token_option);
 }
 
+void parse_words(CLI::App& application, const std::vector<std::string>& words) {
+  application.parse(split_empty_values(application, words));
+}
+
 int run_reporting_errors(const std::function<int()>& run_command) {
   try {
     return run_command();
@@ -127,7 +131,7 @@ int run_command_line(CLI::App& application, int argc, const char* const* argv,
     try {
       application.require_subcommand(0, 1);
       application.name(argc > 0 && application.get_name().empty() ? argv[0] : application.get_name());
-      application.parse(split_empty_values(application, argc, argv));
+      parse_words(application, {argv + std::min(argc, 1), argv + argc});
       if (application.get_subcommands().empty()) {
         return report_missing_subcommand();
       }

@@ -47,6 +47,9 @@ CLI::Option* add_token_option(CLI::App& command, std::optional<std::string>& tok
 /// Adds --seed, which requires `token_option`.
 CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI::Option* token_option);
 
+/// `words` do not include the program's name. Throws CLI::ParseError.
+void parse_words(CLI::App& application, const std::vector<std::string>& words);
+
 /// Turns an exception of `run_command` into a message and an exit code.
 int run_reporting_errors(const std::function<int()>& run_command);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "instances/instance_list.hpp"
+#include "launcher/instance_parser.hpp"
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
@@ -103,6 +105,13 @@ bool has_initial_solution(const Program& program, const ArgumentValues& values) 
 }
 
 }  // namespace
+
+void parse_instance_arguments(const Program& program, const std::string& path, const ArgumentValues& values,
+                              NodeSettings& settings) {
+  settings.problem = parse_instances(program, path, values);
+  settings.invocation = make_invocation(program, values);
+  settings.invocation.arguments.push_back({.name = std::string(instances_argument_name), .value = path});
+}
 
 void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings) {
   settings.problem = program.parse_problem(values);

@@ -11,6 +11,10 @@ namespace lifeline::detail {
 /// the problem.
 void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings);
 
+/// The same for the instances in the file at `path`, of which `values` are the defaults.
+void parse_instance_arguments(const Program& program, const std::string& path, const ArgumentValues& values,
+                              NodeSettings& settings);
+
 /// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.
 void read_problem_from_directory(NodeSettings& settings);
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <map>
 
+#include "instances/dispatching_program.hpp"
+#include "instances/instance_list.hpp"
 #include "launcher/command_line.hpp"
 #include "launcher/crash_printer.hpp"
 #include "launcher/launcher.hpp"
@@ -43,9 +45,12 @@ constexpr std::uint32_t max_worker_count = 4096;
 constexpr std::uint32_t max_node_count = 10'000;
 constexpr std::uint32_t max_replica_count = 7;
 constexpr std::size_t max_schedule_size = std::size_t{16} << 20U;
+/// The end of an instance is known only once it has committed.
+constexpr auto instance_checkpoint_interval = 250ms;
 constexpr std::uint16_t default_base_port = 24600;
 /// The options in this help group reach the nodes of a launcher unchanged.
 constexpr const char* node_group = "Node options";
+constexpr const char* checkpoint_option = "--checkpoint-interval-ms";
 
 std::string parse_host(const std::string& text) {
   const bool is_bracketed = text.starts_with('[') && text.ends_with(']');
@@ -86,7 +91,8 @@ class ProgramCommands {
       add_common_options(*sequential);
       add_parsed_option(*sequential, "--roll-back", "SCOPE",
                         "Roll back and repeat each `task`, or each `round`, as after a crash",
-                        [this](const std::string& text) { rollback_scope_ = parse_rollback_scope(text); });
+                        [this](const std::string& text) { rollback_scope_ = parse_rollback_scope(text); })
+          ->excludes(get_runtime_name(*sequential, instances_option));
     } else if (selected_name == rollback_pass_command) {
       application.add_subcommand(rollback_pass_command)
           ->add_option("request", rollback_request_path_)
@@ -111,8 +117,8 @@ class ProgramCommands {
 
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
-      parse_problem_arguments(*program_, problem_values_, node_);
-      is_cancellable_ = time_limit_ > 0s || program_->find_progress_reporter();
+      parse_problem();
+      is_cancellable_ = time_limit_ > 0s || has_instances() || program_->find_progress_reporter();
       return report_only_result(run_sequential_search(*node_.problem));
     }
     if (command.get_name() == rollback_pass_command) {
@@ -131,11 +137,17 @@ class ProgramCommands {
     if (node_.job.snapshot_interval == Duration{}) {
       node_.job.snapshot_interval = max_option_duration;
     }
+    if (has_instances() && !is_given(command, checkpoint_option)) {
+      node_.job.checkpoint_interval = instance_checkpoint_interval;
+      node_.given_options.insert(checkpoint_option);
+      launcher_.node_arguments.push_back(
+          add_runtime_prefix(fmt::format("{}={}", checkpoint_option, instance_checkpoint_interval / 1ms)));
+    }
     if (command.get_name() == "run") {
       return run_launcher_command(command);
     }
     if (has_problem_arguments() || uses_default_problem_ || problem_values_.empty()) {
-      parse_problem_arguments(*program_, problem_values_, node_);
+      parse_problem();
     }
     set_default_worker_count(command, 1);
     start_time_limit();
@@ -150,6 +162,9 @@ class ProgramCommands {
  private:
   void add_common_options(CLI::App& command) {
     add_problem_options(command, program_->describe_arguments(), problem_values_);
+    add_text_option(command, instances_option, "FILE",
+                    "Solve the problem of each line of FILE; other problem arguments are their defaults",
+                    instances_path_);
     add_flag_option(command, "--json", "Print the result document on standard output", node_.prints_json);
     add_duration_option(command, "--time-limit-s",
                         "Suspend the job this long after the start, and report what it has found",
@@ -213,7 +228,7 @@ class ProgramCommands {
                         node_.job.recovery_timeout, 1s, 0.001);
     add_duration_option(command, "--snapshot-interval-s", "Time between snapshots; 0 for no periodic ones",
                         node_.job.snapshot_interval, 1s, 0);
-    add_duration_option(command, "--checkpoint-interval-ms", "Longest time between checkpoints",
+    add_duration_option(command, checkpoint_option, "Longest time between checkpoints",
                         node_.job.checkpoint_interval, 1ms, 1);
     add_integer_option(command, "--random-steals",
                        "Random victims that an idle node asks before it sleeps (default: 2)",
@@ -285,8 +300,16 @@ class ProgramCommands {
     machine_index->needs(hosts);
   }
 
+  [[nodiscard]] bool has_instances() const { return !instances_path_.empty(); }
+
+  void parse_problem() {
+    has_instances() ? parse_instance_arguments(*program_, instances_path_, problem_values_, node_)
+                    : parse_problem_arguments(*program_, problem_values_, node_);
+  }
+
   [[nodiscard]] bool has_problem_arguments() const {
-    return std::ranges::any_of(problem_values_, [](const auto& value) { return value.has_value(); });
+    return has_instances() ||
+           std::ranges::any_of(problem_values_, [](const auto& value) { return value.has_value(); });
   }
 
   void set_default_worker_count(const CLI::App& command, std::size_t local_node_count) {
@@ -361,7 +384,7 @@ class ProgramCommands {
       read_problem_from_directory(node_);
     }
     if (!node_.problem) {
-      parse_problem_arguments(*program_, problem_values_, node_);
+      parse_problem();
     }
     for (const CLI::Option* option : command.get_options()) {
       if (option->get_group() == node_group && option->count() > 0) {
@@ -409,6 +432,7 @@ class ProgramCommands {
   std::shared_ptr<Program> program_;
   Time start_time_;
   ArgumentValues problem_values_;
+  std::string instances_path_;
   bool uses_default_problem_ = false;
   bool is_cancellable_ = false;  ///< A signal makes the sequential search report what it has.
   Duration time_limit_{};        ///< 0 for none.
@@ -463,6 +487,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
   count_main_call();
   destroy_previous_node();
+  program = add_instance_support(std::move(program));
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);
   limit_retained_block_size();

@@ -26,7 +26,7 @@ std::optional<double> parse_chart_value(std::string_view json_text) {
 }  // namespace
 
 TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
-                                 const Workers& workers, const BoundTracker& bound_tracker,
+                                 const Workers& workers, BoundTracker& bound_tracker,
                                  TimelineObserver* observer)
     : context_(context),
       tasks_(tasks),
@@ -50,9 +50,11 @@ void TimelineSampler::on_view(const TreePosition& position) {
 void TimelineSampler::poll() {
   const std::optional<ProgressReport>& report = bound_tracker_.get_report();
   if (is_initiator_ && observer_ != nullptr && report &&
-      std::exchange(observed_sequence_, report->sequence) != report->sequence &&
-      std::exchange(observed_progress_, report->progress) != report->progress) {
-    observer_->on_search_report(*report);
+      std::exchange(observed_sequence_, report->sequence) != report->sequence) {
+    if (std::exchange(observed_progress_, report->progress) != report->progress) {
+      observer_->on_search_report(*report);
+    }
+    bound_tracker_.set_stored_result(observer_->get_stored_result());
   }
   if (is_initiator_ && observer_ != nullptr && !wave_.is_running() && context_.is_due(next_wave_time_)) {
     wave_.start_wave({.previous_sample = last_sample_});

@@ -21,6 +21,9 @@ class TimelineObserver {
 
   /// Called on the node that made `report`, if its progress differs from that of the previous call.
   virtual void on_search_report(const ProgressReport& /*report*/) {}
+
+  /// Returns the argument for BoundTracker::set_stored_result().
+  [[nodiscard]] virtual SharedBytes get_stored_result() const { return {}; }
 };
 
 /// Samples the run with waves over the aggregation tree, which cost each node O(log N) messages. One node
@@ -36,7 +39,7 @@ class TimelineSampler {
 
   /// Starts no wave if `observer` is null.
   TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
-                  const Workers& workers, const BoundTracker& bound_tracker, TimelineObserver* observer);
+                  const Workers& workers, BoundTracker& bound_tracker, TimelineObserver* observer);
 
   void on_view(const TreePosition& position);
   void poll();
@@ -51,7 +54,7 @@ class TimelineSampler {
   MemberContext& context_;
   const TaskService& tasks_;
   const Workers& workers_;
-  const BoundTracker& bound_tracker_;
+  BoundTracker& bound_tracker_;
   std::optional<SearchProgress> observed_progress_;
   std::uint64_t observed_sequence_ = 0;
   TimelineObserver* observer_;

@@ -115,8 +115,7 @@ SearchSummary TemplateProcess::construct_search(SharedBytes problem) {
           "worker processes need the first call of `run_main` in their process, because they run `main` "
           "again up to that call; start this job as a process of its own");
     }
-    const Program& program = *program_;
-    start_request_.program_type = typeid(program).name();
+    start_request_.program_type = program_->get_type_name();
   }
   const SearchSummary summary = start_template();
   search_fingerprint_ = summary.fingerprint;

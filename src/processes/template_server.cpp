@@ -90,7 +90,7 @@ class TemplateServer {
     exit_with_writer(std::move(descriptors.at(1)));
     const std::ptrdiff_t thread_count = count_threads();
     try {
-      if (!request.program_type.empty() && request.program_type != typeid(*program_).name()) {
+      if (!request.program_type.empty() && request.program_type != program_->get_type_name()) {
         throw InputError(
             "worker processes run `main` again, and it has called `run_main` with another problem type");
       }

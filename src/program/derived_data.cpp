@@ -8,9 +8,11 @@
 #include <cstring>
 
 #include "lifeline/arguments.hpp"
+#include "lifeline/detail/program.hpp"
 #include "os/math_fingerprint.hpp"
 #include "os/static_variables.hpp"
 #include "program/single_thread.hpp"
+#include "program/static_variable_error.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -31,18 +33,27 @@ std::atomic<bool> has_passed_static_check = false;
 
 }  // namespace
 
-void call_without_static_writes(const std::function<void()>& make_search) {
+void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
+                            ProblemRole role) {
+  const bool is_declared = declaration != StaticDeclaration::absent;
+  if (role == ProblemRole::instance || declaration == StaticDeclaration::irrelevant ||
+      (role == ProblemRole::job && is_declared)) {
+    return make_search();
+  }
   const std::optional<StaticVariables> variables = StaticVariables::record_values();
-  if (!variables) {
+  if (!variables && !is_declared) {
     require_static_declaration(
         "the executable is stripped or statically linked, so its static variables are unknown");
   }
   make_search();
-  if (const std::optional<std::string> name = variables->find_changed_variable()) {
-    require_static_declaration(
-        fmt::format("the static variable `{}` has changed during `make_search`", *name));
+  if (const std::optional<std::string> name = variables ? variables->find_changed_variable() : std::nullopt) {
+    const std::string cause = fmt::format("the static variable `{}` has changed during `make_search`", *name);
+    if (role == ProblemRole::job) {
+      require_static_declaration(cause);
+    }
+    throw StaticVariableError(cause);
   }
-  has_passed_static_check = true;
+  has_passed_static_check = variables.has_value();
 }
 
 bool has_excluded_static_writes() {

@@ -26,7 +26,7 @@ lifeline_add_layer(runtime
     snapshot_monitor.cpp
     timeline_recorder.cpp
     tool_server.cpp
-  DEPENDS lifeline_client lifeline_processes)
+  DEPENDS lifeline_client lifeline_instances lifeline_processes)
 if(LIFELINE_SANITIZERS)
   set_source_files_properties(run_session.cpp PROPERTIES COMPILE_DEFINITIONS LIFELINE_HAS_SANITIZER)
 endif()

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "instances/instance_file.hpp"
 #include "os/system.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/recovery_files.hpp"
@@ -103,6 +104,9 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
                         state.result && state.result->error.find("(replay_mismatch)") != std::string::npos});
   if (options.accepts_build || options.starts_from_root) {
     directory.restrict_to_run(run_number).write_description(description);
+  }
+  if (options.starts_from_root) {
+    InstanceFile(directory).delete_lines();
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});

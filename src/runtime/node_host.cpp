@@ -1,5 +1,6 @@
 #include "runtime/node_host.hpp"
 
+#include "instances/instance_file.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -29,6 +30,9 @@ DirectoryState NodeHost::read_directory_state() {
 }
 
 ResultDocument NodeHost::record_result(ResultDocument document) const {
+  if (settings_.has_shared_directory()) {
+    InstanceFile::append_result(directory_, document);
+  }
   return settings_.is_job_directory_current()
              ? directory_.record_result(std::move(document))
              : directory_.record_private_result(std::move(document), earlier_result_fingerprint_);

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "instances/instance_results.hpp"
 #include "os/system.hpp"
 #include "storage/progress_file.hpp"
 
@@ -34,12 +35,30 @@ void TimelineRecorder::on_search_report(const ProgressReport& report) {
   };
   exchange_report(report);
   has_search_report_ = true;
-  const auto write_report = [this, exchange_report] {
-    if (const std::optional<ProgressReport> latest_report = exchange_report(std::nullopt)) {
-      write_progress_file(*directory_, *latest_report);
+  const auto write_latest_report = [this, exchange_report] {
+    if (std::optional<ProgressReport> latest_report = exchange_report(std::nullopt)) {
+      write_report(std::move(*latest_report));
     }
   };
-  post_write(write_report, "the stored incumbent is outdated");
+  post_write(write_latest_report, report.progress.instances.empty() ? "the stored incumbent is outdated"
+                                                                    : "instances.jsonl is outdated");
+}
+
+void TimelineRecorder::write_report(ProgressReport report) {
+  const std::string lines = std::exchange(report.progress.ended_instances, {});
+  if (!report.progress.instances.empty() && is_directory_shared_) {  // R71
+    InstanceFile& file = instance_file_ ? *instance_file_ : instance_file_.emplace(*directory_);
+    file.append_lines(lines);
+    SharedBytes stored_result(encode_stored_instances(file.get_stored_flags()));
+    const std::scoped_lock lock(report_mutex_);
+    stored_result_ = std::move(stored_result);
+  }
+  write_progress_file(*directory_, report);
+}
+
+SharedBytes TimelineRecorder::get_stored_result() const {
+  const std::scoped_lock lock(report_mutex_);
+  return stored_result_;
 }
 
 void TimelineRecorder::flush_search_report() {

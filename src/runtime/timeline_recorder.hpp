@@ -1,5 +1,6 @@
 #pragma once
 
+#include "instances/instance_file.hpp"
 #include "node/timeline_sampler.hpp"
 #include "os/background_thread.hpp"
 #include "runtime/node_log.hpp"
@@ -18,6 +19,7 @@ class TimelineRecorder final : public TimelineObserver {
   [[nodiscard]] std::uint64_t get_unix_time_ns() const override;
   void on_sample(const TimelineSample& sample, bool is_own) override;
   void on_search_report(const ProgressReport& report) override;
+  [[nodiscard]] SharedBytes get_stored_result() const override;
 
   /// Waits briefly for the write of the latest report.
   void flush_search_report();
@@ -25,6 +27,9 @@ class TimelineRecorder final : public TimelineObserver {
   [[nodiscard]] const Timeline& get_timeline() const { return timeline_; }
 
  private:
+  /// Runs on the disk thread.
+  void write_report(ProgressReport report);
+
   /// `consequence` starts the warning if `write_file` throws.
   void post_write(std::function<void()> write_file, const char* consequence);
 
@@ -32,8 +37,10 @@ class TimelineRecorder final : public TimelineObserver {
   bool is_directory_shared_;
   NodeLog* log_;
   Timeline timeline_;
-  std::mutex report_mutex_;
+  mutable std::mutex report_mutex_;
   std::optional<ProgressReport> unwritten_report_;
+  SharedBytes stored_result_;
+  std::optional<InstanceFile> instance_file_;  ///< Disk thread only.
   std::atomic<bool> has_search_report_ = false;
   bool has_reported_error_ = false;  ///< Disk thread only.
   BackgroundThread disk_thread_;     ///< Its own, so that it never delays the contact file.

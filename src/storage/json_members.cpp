@@ -14,22 +14,32 @@ class JsonScanner {
   explicit JsonScanner(std::string_view text) : cursor_(text.data()), end_(text.data() + text.size()) {}
 
   std::optional<std::vector<JsonMember>> read_object() {
-    std::vector<JsonMember> members;
-    if (!skip_token('{')) {
-      return std::nullopt;
-    }
-    while (!skip_token('}')) {
-      JsonMember member;
-      if (!((members.empty() || skip_token(',')) && read_name(member.name) && read_value(member.value))) {
-        return std::nullopt;
-      }
-      members.push_back(member);
-    }
-    skip_whitespace();
-    return cursor_ == end_ ? std::optional(std::move(members)) : std::nullopt;
+    return read_container<JsonMember>(
+        '{', '}', [this](JsonMember& member) { return read_name(member.name) && read_value(member.value); });
+  }
+
+  std::optional<std::vector<std::string_view>> read_array() {
+    return read_container<std::string_view>('[', ']',
+                                            [this](std::string_view& value) { return read_value(value); });
   }
 
  private:
+  template <typename Element>
+  std::optional<std::vector<Element>> read_container(char opening_bracket, char closing_bracket,
+                                                     const auto& read_element) {
+    std::vector<Element> elements;
+    if (!skip_token(opening_bracket)) {
+      return std::nullopt;
+    }
+    while (!skip_token(closing_bracket)) {
+      if (!((elements.empty() || skip_token(',')) && read_element(elements.emplace_back()))) {
+        return std::nullopt;
+      }
+    }
+    skip_whitespace();
+    return cursor_ == end_ ? std::optional(std::move(elements)) : std::nullopt;
+  }
+
   [[nodiscard]] char peek_character() const { return cursor_ != end_ ? *cursor_ : '\0'; }
 
   bool skip_character(char expected) {
@@ -160,6 +170,10 @@ class JsonScanner {
 
 std::optional<std::vector<JsonMember>> split_json_object(std::string_view text) {
   return JsonScanner(text).read_object();
+}
+
+std::optional<std::vector<std::string_view>> split_json_array(std::string_view text) {
+  return JsonScanner(text).read_array();
 }
 
 std::string_view get_json_member(std::string_view object_text, std::string_view name) {

@@ -18,6 +18,9 @@ struct JsonMember {
 /// Returns the members in their order, or nothing unless all of `text` is a valid JSON object.
 std::optional<std::vector<JsonMember>> split_json_object(std::string_view text);
 
+/// The same for the elements of an array.
+std::optional<std::vector<std::string_view>> split_json_array(std::string_view text);
+
 /// Returns the value of the member `name`, which includes its quotes. Throws std::runtime_error without one.
 std::string_view get_json_member(std::string_view object_text, std::string_view name);
 

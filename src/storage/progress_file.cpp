@@ -28,6 +28,8 @@ void visit_outer_fields(auto& progress, const auto& visit) {
   visit("proven_bound", progress.proven_bound);
   visit("gap", progress.gap);
   visit("solutions", progress.solutions);
+  visit("instances", progress.instances);
+  visit("ended_instances", progress.ended_instances);
 }
 
 }  // namespace

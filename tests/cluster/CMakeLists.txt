@@ -25,6 +25,9 @@ lifeline_add_program(object-workload-search NO_INSTALL SOURCES object_workload_s
 lifeline_add_program(object-host NO_INSTALL SOURCES object_host.cpp DEPENDS lifeline::lifeline lifeline_simulation)
 lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp
                      DEPENDS lifeline::lifeline lifeline_simulation CLI11::CLI11)
+lifeline_add_program(instance-search NO_INSTALL SOURCES instance_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(instance-feature-search NO_INSTALL SOURCES instance_feature_search.cpp
+                     DEPENDS lifeline::lifeline)
 lifeline_add_program(gated-search NO_INSTALL SOURCES gated_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(campaign-search NO_INSTALL SOURCES campaign_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(exit-client NO_INSTALL SOURCES exit_client.cpp DEPENDS lifeline::lifeline)

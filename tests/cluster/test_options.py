@@ -24,6 +24,7 @@ RUNTIME_OPTIONS = """--job-dir job --json --workers 1 --advertise 127.0.0.2 --fa
 @pytest.fixture(autouse=True)
 def write_option_files(cluster):
     (cluster.directory / "token").write_text("0123456789abcdef" * 4)
+    (cluster.directory / "instances").write_text("100\n")
     (cluster.directory / "schedule").write_text("1h join 1\n")
 
 
@@ -48,7 +49,7 @@ def assert_leaf_count(process):
 
 def test_options_of_sequential(cluster):
     line = f"--json --roll-back task --time-limit-s 600 {PROBLEM}"
-    assert_leaf_count(run_command_lines(cluster, PROGRAM, "sequential", line))
+    assert_leaf_count(run_command_lines(cluster, PROGRAM, "sequential", "--instances instances", line))
 
 
 def test_options_of_check(cluster):
@@ -69,15 +70,17 @@ def test_options_of_run(cluster):
         port = reservation.getsockname()[1]
         lines = [f"--listen 127.0.0.2:{port} {options}", f"--base-port {port} {options}"]
         lines.insert(0, f"--interface lo --quiet --nodes 1 --workers 1 {PROBLEM}")
+        lines.insert(0, "--workers 1 --instances instances")
         assert_leaf_count(run_command_lines(cluster, PROGRAM, "run", *lines))
 
 
 def test_options_of_node(cluster):
     line = f"--listen 127.0.0.2:0 --default-problem --quiet {RUNTIME_OPTIONS} {PROBLEM}"
     interface_line = f"--interface lo --job-dir second --workers 1 {PROBLEM}"
+    instances_line = "--job-dir third --workers 1 --instances instances"
     # The next test joins by a seed.
-    assert_options_covered(cluster, PROGRAM, "node", line, interface_line, "--seed")
-    for options in (line, interface_line):
+    assert_options_covered(cluster, PROGRAM, "node", line, interface_line, instances_line, "--seed")
+    for options in (line, interface_line, instances_line):
         cluster.run_process(PROGRAM, "node", *options.split()).assert_exit_code(0)
     assert cluster.read_result()["result"]["leaf_count"] == 100
 

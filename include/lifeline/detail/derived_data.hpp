@@ -26,9 +26,19 @@ inline constexpr IgnoreMathLibrary ignore_math_library;
 
 namespace lifeline::detail {
 
-/// Calls `make_search`, and throws InputError unless the program's static variables are known to be
-/// unchanged.
-void call_without_static_writes(const std::function<void()>& make_search);
+enum class ProblemRole : std::uint8_t;
+
+/// What a program has stated about the static variables that its `make_search` sets.
+enum class StaticDeclaration : std::uint8_t {
+  absent,
+  listed,      ///< Its `get_derived_data` lists those that affect the result.
+  irrelevant,  ///< The problem's returns `std::tie()`.
+};
+
+/// Calls `make_search`, and throws InputError if that may have changed a static variable which `declaration`
+/// and `role` do not allow.
+void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
+                            ProblemRole role);
 
 /// Zeroes the stack below the caller, so that the fields that `make_search` leaves uninitialized in a search
 /// of `search_size` bytes are equal on all nodes.
@@ -260,13 +270,18 @@ consteval bool has_search_declaration() {
   }
 }
 
-/// Whether the program has stated which static variables its `make_search` sets.
-template <typename Problem, typename Searches>
-inline constexpr bool declares_static_variables = false;
-
 template <typename Problem, typename... Search>
-inline constexpr bool declares_static_variables<Problem, std::variant<Search...>> =
-    DeclaresDerivedData<Problem> || (has_search_declaration<Search>() && ...);
+consteval StaticDeclaration get_static_declaration(std::type_identity<std::variant<Search...>> /*searches*/) {
+  if constexpr (requires(const Problem& problem) {
+                  { problem.get_derived_data() } -> std::same_as<std::tuple<>>;
+                }) {
+    return StaticDeclaration::irrelevant;
+  } else {
+    return DeclaresDerivedData<Problem> || (has_search_declaration<Search>() && ...)
+               ? StaticDeclaration::listed
+               : StaticDeclaration::absent;
+  }
+}
 
 // clang-format off
 // NOLINTBEGIN(readability-else-after-return)

@@ -9,7 +9,9 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
+#include <typeinfo>
 #include <vector>
 
 #include "lifeline/arguments.hpp"
@@ -263,6 +265,13 @@ class WorkerBag {
   [[nodiscard]] virtual std::string describe_next_task() const { return {}; }
 };
 
+/// What the problem of a Program is in its job.
+enum class ProblemRole : std::uint8_t {
+  job,
+  instance,         ///< One of `--instances`. Tasks of others may run during its `make_search`.
+  sample_instance,  ///< An instance that a node constructs before any task, to verify it in place of all.
+};
+
 /// All const functions are thread-safe once load_problem() has returned. load_problem() runs no user code.
 class Program : public Application {
  public:
@@ -300,6 +309,23 @@ class Program : public Application {
   /// Returns the command line of the process from which they are forked, or nothing for this executable.
   /// Requires load_problem().
   [[nodiscard]] virtual std::vector<std::string> get_template_command() const { return {}; }
+
+  /// Differs between the problem types of one executable.
+  [[nodiscard]] virtual std::string get_type_name() const { return typeid(*this).name(); }
+
+  // The next three functions serve `--instances` (src/instances).
+
+  /// Returns another program of this type, without a problem.
+  [[nodiscard]] virtual std::shared_ptr<Program> make_instance_program(ProblemRole /*role*/) const {
+    return nullptr;
+  }
+
+  /// Names the feature of the search that an instance cannot have, or returns null. Before
+  /// construct_search(), that requires such a feature in every search that `make_search` can return.
+  [[nodiscard]] virtual const char* find_instance_conflict() const { return nullptr; }
+
+  /// Like make_accumulator() with a merge of each of `results`, but on the calling thread. Needs no problem.
+  [[nodiscard]] virtual Bytes combine_results(std::span<const BytesView> /*results*/) const { return {}; }
 
   /// `service` may be null, and must outlive the bag.
   [[nodiscard]] virtual std::unique_ptr<WorkerBag> make_bag(const Phase& phase,

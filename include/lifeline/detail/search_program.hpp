@@ -107,6 +107,12 @@ struct SearchPhases {
     BytesView result;  ///< Only ResultKind::set_up if the set-up code has run, and `round` is the next one.
   };
 
+  /// See Program::find_instance_conflict.
+  static constexpr const char* instance_conflict =
+      HasSetUp<Search> || HasNextRound<Search> || HasSetUpReport<Search> ? "rounds or set-up code"
+      : requires { requires Search::has_keyed_states; }                  ? "`get_key`"
+                                                                         : nullptr;
+
   static bool is_set_up(const Phase& phase) { return (phase.index % 2 == 0) == HasSetUp<Search>; }
 
   /// Whether finish_phase() runs the user's `report`, which may take any time.
@@ -233,6 +239,8 @@ class SearchProgram final : public Program,
                             public ProgressReporter,
                             public std::enable_shared_from_this<SearchProgram<Problem>> {
  public:
+  explicit SearchProgram(ProblemRole role = ProblemRole::job) : role_(role) {}
+
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     Problem problem{};
     std::string solution_path;
@@ -316,6 +324,24 @@ class SearchProgram final : public Program,
     } else {
       return {};
     }
+  }
+
+  [[nodiscard]] std::shared_ptr<Program> make_instance_program(ProblemRole role) const override {
+    return std::make_shared<SearchProgram>(role);
+  }
+
+  [[nodiscard]] const char* find_instance_conflict() const override {
+    constexpr std::array conflicts = []<typename... Search>(std::variant<Search...>*) {
+      return std::array{SearchPhases<Search>::instance_conflict...};
+    }(static_cast<Searches*>(nullptr));
+    if (has_searches()) {
+      return conflicts.at(get_searches().index());
+    }
+    return std::ranges::count(conflicts, nullptr) == 0 ? conflicts.front() : nullptr;
+  }
+
+  [[nodiscard]] Bytes combine_results(ResultParts results) const override {
+    return SearchPhases<std::variant_alternative_t<0, Searches>>::combine_parts(results);
   }
 
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
@@ -499,7 +525,8 @@ class SearchProgram final : public Program,
         zero_stack(sizeof(Searches));
         call_make_search();
       };
-      declares_static_variables<Problem, Searches> ? construct() : call_without_static_writes(construct);
+      call_with_static_check(construct, get_static_declaration<Problem>(std::type_identity<Searches>()),
+                             role_);
       search_fingerprint_ = compute_search_fingerprint(*problem_);
     } else {
       search_fingerprint_ = compute_search_fingerprint(std::get<0>(searches_.emplace(std::move(problem))));
@@ -515,6 +542,9 @@ class SearchProgram final : public Program,
     // A process may have loaded the problem from a job that never admitted it.
     hasher.add_bytes(encoded_problem_.value().get_view());
     hasher.add_bytes(solution_path_);
+    if (role_ == ProblemRole::instance) {
+      hasher.omit_math_library();  // The sample instance has compared it.
+    }
     if constexpr (DeclaresDerivedData<Problem>) {
       hash_derived_data(hasher, problem);
     }
@@ -541,6 +571,7 @@ class SearchProgram final : public Program,
     return std::static_pointer_cast<const RoundOf<Search>>(round_);
   }
 
+  ProblemRole role_;
   std::optional<SharedBytes> encoded_problem_;
   std::string solution_path_;
   mutable std::mutex search_mutex_;

@@ -100,6 +100,7 @@ class BranchAndBound {
   using Bag = detail::SkeletonBag<SkeletonSpace, Value, true, BestValue>;
 
   static constexpr bool has_chunk_bounds = true;
+  static constexpr bool has_keyed_states = detail::HasKeys<SkeletonSpace>;
 
   /// Throws InputError for invalid `options`.
   explicit BranchAndBound(Space space, Options options = {})

@@ -38,6 +38,7 @@ class Enumeration {
   using Result = typename Space::Result;
   using Bag = detail::SkeletonBag<SkeletonSpace, std::monostate, false>;
 
+  static constexpr bool has_keyed_states = detail::HasKeys<SkeletonSpace>;
   static constexpr bool emits_solutions =
       requires(const SkeletonSpace& space, const State& state) { space.get_solution(state); };
 

@@ -1,0 +1,11 @@
+lifeline_add_layer(instances
+  SOURCES
+    dispatching_program.cpp
+    instance_access.cpp
+    instance_bag.cpp
+    instance_file.cpp
+    instance_list.cpp
+    instance_reporter.cpp
+    instance_results.cpp
+    instance_set.cpp
+  DEPENDS lifeline_storage lifeline_workers)

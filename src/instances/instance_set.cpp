@@ -1,0 +1,101 @@
+#include "instances/instance_set.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "program/static_variable_error.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Workers alternate between the chunks of the instances that have spread, and `make_search` may be slow.
+constexpr std::size_t max_recent_program_count = 32;
+
+}  // namespace
+
+std::string describe_instance_conflict(std::string_view feature) {
+  return fmt::format("{} does not support a search with {}; run it as a job of its own", instances_option,
+                     feature);
+}
+
+InstanceSet::InstanceSet(std::shared_ptr<const Program> prototype, BytesView problem)
+    : prototype_(std::move(prototype)),
+      list_(InstanceList::decode_list(problem)),
+      problem_hash_(hash_bytes(problem)),
+      has_one_search_per_process_(!prototype_->get_template_command().empty()) {}
+
+void InstanceSet::verify_samples() const {
+  const std::scoped_lock sample_lock(sample_mutex_);
+  if (find_fingerprint()) {
+    return;
+  }
+  // The first may assign to each static variable the value that it has already.
+  std::uint64_t fingerprint = problem_hash_;
+  for (const InstanceIndex index : std::set{InstanceIndex{0}, get_count() - 1}) {
+    fingerprint = hash_pair(fingerprint, compute_sample_fingerprint(index));
+  }
+  const std::scoped_lock lock(mutex_);
+  fingerprint_ = fingerprint;
+}
+
+std::uint64_t InstanceSet::compute_sample_fingerprint(InstanceIndex index) const {
+  const std::shared_ptr<const Program> program = make_program(index, ProblemRole::sample_instance);
+  try {
+    program->construct_search();
+  } catch (const StaticVariableError& error) {
+    throw InputError(describe_instance_conflict(
+        fmt::format("static variables that depend on its problem ({})", error.what())));
+  } catch (...) {
+    return 0;  // The instance fails alone. A node on which only this has happened is refused.
+  }
+  return program->get_search_fingerprint().value();
+}
+
+std::optional<std::uint64_t> InstanceSet::find_fingerprint() const {
+  const std::scoped_lock lock(mutex_);
+  return fingerprint_;
+}
+
+std::shared_ptr<const Program> InstanceSet::acquire_program(InstanceIndex index, bool is_recurring) const {
+  std::shared_ptr<const Program> program = find_or_make_program(index, is_recurring);
+  program->construct_search();
+  if (const char* const feature = program->find_instance_conflict()) {
+    throw InputError(describe_instance_conflict(feature));
+  }
+  return program;
+}
+
+std::shared_ptr<Program> InstanceSet::make_program(InstanceIndex index, ProblemRole role) const {
+  std::shared_ptr<Program> program = prototype_->make_instance_program(role);
+  program->load_problem(list_.get_problem(index));
+  return program;
+}
+
+std::shared_ptr<const Program> InstanceSet::find_or_make_program(InstanceIndex index,
+                                                                 bool is_recurring) const {
+  std::shared_ptr<const Program> evicted_program;  // Its destructor runs after the unlock.
+  const std::scoped_lock lock(mutex_);
+  if (has_one_search_per_process_ && !programs_.contains(index)) {
+    programs_.clear();
+  } else if (programs_.size() >= purge_size_) {
+    std::erase_if(programs_, [](const auto& entry) { return entry.second.expired(); });
+    purge_size_ = (2 * programs_.size()) + 1;
+  }
+  std::shared_ptr<const Program> program = programs_[index].lock();
+  if (!program) {
+    programs_[index] = program = make_program(index, ProblemRole::instance);
+  }
+  if (is_recurring) {
+    std::erase(recent_programs_, program);
+    recent_programs_.push_back(program);
+    if (recent_programs_.size() > (has_one_search_per_process_ ? 1 : max_recent_program_count)) {
+      evicted_program = std::move(recent_programs_.front());
+      recent_programs_.pop_front();
+    }
+  }
+  return program;
+}
+
+}  // namespace lifeline::detail

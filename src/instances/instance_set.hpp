@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "instances/instance_list.hpp"
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the error for a search with `feature`, which an instance cannot have.
+std::string describe_instance_conflict(std::string_view feature);
+
+/// The programs of a job's instances in one process, each of which is constructed on demand. Thread-safe.
+class InstanceSet {
+ public:
+  /// `prototype` needs no problem.
+  InstanceSet(std::shared_ptr<const Program> prototype, BytesView problem);
+
+  [[nodiscard]] InstanceIndex get_count() const { return list_.get_count(); }
+  [[nodiscard]] const std::shared_ptr<const Program>& get_prototype() const { return prototype_; }
+
+  /// Constructs the sample instances, before any task. Throws InputError if they set static variables.
+  void verify_samples() const;
+  /// Empty until verify_samples() has returned.
+  [[nodiscard]] std::optional<std::uint64_t> find_fingerprint() const;
+
+  /// Returns the program with its search. Throws the exception of `make_search`, or InputError if the search
+  /// cannot be an instance. If `is_recurring`, the program stays for a while after its last use.
+  [[nodiscard]] std::shared_ptr<const Program> acquire_program(InstanceIndex index, bool is_recurring) const;
+
+ private:
+  [[nodiscard]] std::shared_ptr<Program> make_program(InstanceIndex index, ProblemRole role) const;
+  [[nodiscard]] std::uint64_t compute_sample_fingerprint(InstanceIndex index) const;
+  [[nodiscard]] std::shared_ptr<const Program> find_or_make_program(InstanceIndex index,
+                                                                    bool is_recurring) const;
+
+  std::shared_ptr<const Program> prototype_;
+  InstanceList list_;
+  std::uint64_t problem_hash_;
+  /// The `make_search` of a program with an interpreter as its template replaces the process's only search.
+  bool has_one_search_per_process_;
+
+  mutable std::mutex sample_mutex_;
+  mutable std::mutex mutex_;  ///< Guards the fields below. No user code runs under it.
+  mutable std::optional<std::uint64_t> fingerprint_;
+  mutable std::map<InstanceIndex, std::weak_ptr<const Program>> programs_;
+  mutable std::size_t purge_size_ = 0;  ///< The size of `programs_` at which its expired entries are erased.
+  mutable std::deque<std::shared_ptr<const Program>> recent_programs_;
+};
+
+}  // namespace lifeline::detail

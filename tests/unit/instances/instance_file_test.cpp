@@ -1,0 +1,70 @@
+#include "instances/instance_file.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "os/files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+class InstanceFileTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] InstanceFile make_writer() const { return InstanceFile(JobDirectory(directory_.get_path())); }
+  [[nodiscard]] std::filesystem::path get_file_path() const {
+    return directory_.get_path() / "instances.jsonl";
+  }
+
+ private:
+  TemporaryDirectory directory_{"lifeline-test-"};
+};
+
+TEST_F(InstanceFileTest, FirstLineOfAnInstanceStays) {
+  InstanceFile first = make_writer();
+  InstanceFile second = make_writer();
+  first.append_lines(R"([{"index":2,"writer":1}])");
+  second.append_lines(R"([{"index":0,"writer":2},{"index":2,"writer":2}])");
+  first.append_lines(R"([{"index":0,"writer":1}])");
+  EXPECT_EQ(read_file(get_file_path()), "{\"index\":2,\"writer\":1}\n{\"index\":0,\"writer\":2}\n");
+  EXPECT_EQ(first.get_stored_flags(), (std::vector{true, false, true}));
+}
+
+TEST_F(InstanceFileTest, NextWriterCompletesAnInterruptedWrite) {
+  make_writer().append_lines(R"([{"index":0,"a":1},{"index":1,"a":2}])");
+  const std::string text = read_file(get_file_path());
+  for (std::size_t size = 0; size < text.size(); ++size) {
+    std::filesystem::resize_file(get_file_path(), size);
+    make_writer().append_lines("");
+    ASSERT_EQ(read_file(get_file_path()), text);
+  }
+}
+
+TEST_F(InstanceFileTest, ConcurrentWritersStoreEachInstanceOnce) {
+  constexpr int instance_count = 40;
+  std::vector<std::jthread> threads;
+  for (const int stride : {1, 3, 7, 9}) {
+    threads.emplace_back([this, stride] {
+      InstanceFile writer = make_writer();
+      for (int step = 0; step < instance_count; ++step) {
+        writer.append_lines(fmt::format(R"([{{"index":{},"padding":"{}"}}])", step * stride % instance_count,
+                                        std::string(stride, 'x')));
+      }
+    });
+  }
+  threads.clear();
+  std::multiset<int> indices;
+  std::istringstream lines(read_file(get_file_path()));
+  for (std::string line; std::getline(lines, line);) {
+    ASSERT_TRUE(line.starts_with(R"({"index":)") && line.ends_with("x\"}") && line.rfind('{') == 0) << line;
+    indices.insert(std::stoi(line.substr(line.find(':') + 1)));
+  }
+  EXPECT_EQ(indices.size(), instance_count);
+  EXPECT_EQ(std::set(indices.begin(), indices.end()).size(), instance_count);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
