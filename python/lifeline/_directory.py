@@ -1,5 +1,6 @@
 """The files of a Python job in `python/` of its job directory, and its command line."""
 
+import json
 import os
 import shlex
 import sys
@@ -16,6 +17,9 @@ from ._solvers import Solver
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 TOOL_PATH = PACKAGE_DIRECTORY / "bin/lifeline"
+
+# A list is one job with `--instances`.
+Searches = PythonSearch | Solver | list[Any]
 
 # Each worker has one core, and a thread pool would not survive the fork of the template process. With equal
 # hashes, a repeated task iterates over a set of strings in the same order.
@@ -39,6 +43,15 @@ def format_witness(witness: Any) -> bytes:
     return f'{{"witness":{_native.format_value(witness)}}}'.encode()
 
 
+def get_program_kind(search: object) -> str:
+    if not isinstance(search, (PythonSearch, Solver)):
+        raise TypeError(
+            "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
+            f"Fold, Clique, Knapsack or Ising, got {search!r}"
+        )
+    return search.program_name if isinstance(search, Solver) else search._get_kind()
+
+
 class JobDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
@@ -53,13 +66,14 @@ class JobDirectory:
     def has_float_objective(self) -> bool:
         return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
 
-    def store_search(self, search: PythonSearch | Solver, process_state: Iterable[str]) -> None:
-        """Write the program and the definition. Raise InputError if the directory holds another search."""
-        if not isinstance(search, (PythonSearch, Solver)):
-            raise TypeError(
-                "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
-                f"Fold, Clique, Knapsack or Ising, got {search!r}"
-            )
+    def store_search(self, search: Searches, process_state: Iterable[str]) -> list[str]:
+        """Write the program and the definition, and return the arguments that state the problem.
+
+        Raise InputError if the directory holds another search.
+        """
+        kinds = {get_program_kind(element) for element in (search if isinstance(search, list) else [search])}
+        if len(kinds) != 1:
+            raise ValueError(f"expected a list of searches of one kind, got the kinds {sorted(kinds)}")
         if isinstance(process_state, str):
             raise TypeError(f"process_state must be a list of names, got the string {process_state!r}")
         self.path.mkdir(0o700, parents=True, exist_ok=True)
@@ -68,16 +82,34 @@ class JobDirectory:
         if self.has_job() and not self.definition_path.exists():
             raise self.make_mismatch_error("a job without the file python/definition")
         self.python_path.mkdir(0o700, exist_ok=True)
-        if isinstance(search, Solver):
-            self.store_solver_input(search.format_input())
-            command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / search.program_name))
+        kind, first_search = kinds.pop(), search[0] if isinstance(search, list) else search
+        if isinstance(first_search, Solver):
+            problems = self.store_solvers(search)
+            command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / kind))
         else:
-            kind = search._get_kind()
             self.store_definition(search, kind, list(process_state))
+            problems = [
+                [os.devnull if index else str(self.definition_path), f"--search-index={index}"]
+                for index in range(len(search) if isinstance(search, list) else 0)
+            ]
             interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
             command = f'{interpreter} "${{0%/*}}"'
         script = f'#!/bin/sh\nexport {ENVIRONMENT}\nexec {command} "$@"\n'
         write_file(self.program_path, os.fsencode(script), 0o700)
+        if not isinstance(search, list):
+            return [str(self.definition_path)]
+        lines = os.fsencode("".join(shlex.join(problem) + "\n" for problem in problems))
+        return [f"--instances={write_file(self.python_path / 'instances', lines)}"]
+
+    def store_solvers(self, solvers: Any) -> list[list[str]]:
+        """Return the arguments of each instance, if `solvers` is a list."""
+        if not isinstance(solvers, list):
+            self.store_solver_input(solvers.format_input())
+            return []
+        texts = [solver.format_input() for solver in solvers]
+        self.store_solver_input(json.dumps(texts))
+        paths = [self.python_path / f"input-{index}" for index in range(len(texts))]
+        return [[str(write_file(path, text.encode()))] for path, text in zip(paths, texts)]
 
     def store_solver_input(self, text: str) -> None:
         if not self.has_job():
@@ -85,7 +117,7 @@ class JobDirectory:
         elif self.definition_path.read_bytes() != text.encode():
             raise self.make_mismatch_error("a job with other input")
 
-    def store_definition(self, search: PythonSearch, kind: str, process_state: list[str]) -> None:
+    def store_definition(self, search: Searches, kind: str, process_state: list[str]) -> None:
         """Two pickles of one search differ, so a job keeps its first."""
         header, definition = make_definition(search, kind, process_state)
         if not self.has_job():

@@ -25,9 +25,10 @@ def convert_infinities(fields: dict[str, Any]) -> None:
     for name in ("optimum", "value", "proven_bound", "gap"):
         if isinstance(fields.get(name), str):
             fields[name] = float(fields[name])
-    for part in (fields.get("result"), fields.get("incumbent"), *(fields.get("solutions") or [])):
-        if isinstance(part, dict):
-            convert_infinities(part)
+    for name in ("result", "incumbent", "solutions", "instances", "running"):
+        for part in fields[name] if isinstance(fields.get(name), list) else [fields.get(name)]:
+            if isinstance(part, dict):
+                convert_infinities(part)
 
 
 def parse_document(text: str | bytes, has_float_objective: bool) -> Document:

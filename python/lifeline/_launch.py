@@ -9,7 +9,7 @@ import threading
 from collections.abc import Iterable
 from typing import Any
 
-from ._directory import TOOL_PATH, JobDirectory
+from ._directory import TOOL_PATH, JobDirectory, Searches
 from ._documents import Document
 from ._errors import JobError
 from ._foreground import ForegroundCommand
@@ -36,7 +36,7 @@ def make_temporary_directory() -> JobDirectory:
 
 
 def run(
-    search: PythonSearch | Solver,
+    search: Searches,
     *,
     job_dir: str | os.PathLike[str] | None = None,
     progress: bool | None = None,
@@ -45,6 +45,7 @@ def run(
 ) -> Document:
     """Run `search` on this machine, and return the result document. `options` are those of `APP run`.
 
+    With a list of searches, `result.instances` has the outcome of each.
     After `time_limit_s`, it returns the status document, whose `result` is None. With the same `job_dir`,
     a later call resumes the job. Ctrl-C suspends it and raises Interrupted. A task's exception is raised.
     `process_state` names the modules and variables whose values in this process the nodes do not need.
@@ -52,9 +53,9 @@ def run(
     files = make_temporary_directory() if job_dir is None else JobDirectory(job_dir)
     is_disposable = job_dir is None
     try:
-        files.store_search(search, process_state)
+        problem_arguments = files.store_search(search, process_state)
         document = Job(files.path)._run_launcher(
-            [*files.format_options(options), str(files.definition_path)], progress
+            [*files.format_options(options), *problem_arguments], progress
         )
     except BaseException:
         # A suspended job can be resumed, and the task of a failed one can be replayed.
@@ -69,7 +70,7 @@ def run(
 
 
 def submit(
-    search: PythonSearch | Solver,
+    search: Searches,
     *,
     job_dir: str | os.PathLike[str],
     process_state: Iterable[str] = (),
@@ -81,11 +82,11 @@ def submit(
     Otherwise it runs on this machine, and they are those of `APP run`.
     """
     files = JobDirectory(job_dir)
-    files.store_search(search, process_state)
+    problem_arguments = files.store_search(search, process_state)
     job = Job(files.path)
     uses_slurm = "max_nodes" in options
     slurm_options = {name: options.pop(name) for name in SLURM_OPTION_NAMES if uses_slurm and name in options}
-    arguments = [*files.format_options(options), str(files.definition_path)]
+    arguments = [*files.format_options(options), *problem_arguments]
     if uses_slurm:
         command = [
             str(TOOL_PATH),
@@ -128,9 +129,9 @@ def check(search: PythonSearch | Solver, *, process_state: Iterable[str] = (), *
     """
     files = make_temporary_directory()
     try:
-        files.store_search(search, process_state)
+        problem_arguments = files.store_search(search, process_state)
         command = ForegroundCommand(
-            files.make_command("check", *files.format_options(options), files.definition_path), None
+            files.make_command("check", *files.format_options(options), *problem_arguments), None
         )
         exit_code = command.wait_for_exit()
     finally:

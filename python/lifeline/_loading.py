@@ -19,6 +19,7 @@ from ._libraries import LibraryState, verify_libraries
 from ._searches import count_parameters
 from ._variables import ModuleState, ModuleSynchronizer
 
+MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
 METHOD_NAMES = (
     "make_root",
     "execute",
@@ -133,8 +134,8 @@ def complete_round_methods(methods: dict[str, Any]) -> None:
         methods["report"] = lambda result, context: report(result)
 
 
-def load_search(definition: bytes) -> dict[str, Any]:
-    """Return the fields of `Methods` in native/user_code.hpp."""
+def load_definition(definition: bytes) -> tuple[str, list[Any]]:
+    """Return the kind and the searches."""
     header, pickles = split_definition(definition)
     module_state, library_state, pickled_search = pickle.loads(pickles)
     sys.path[:1] = header["path"]  # `_main.py` has added the first entry.
@@ -145,12 +146,52 @@ def load_search(definition: bytes) -> dict[str, Any]:
     linecache.cache.update({name: (0, None, lines, name) for name, lines in header["cells"].items()})
     with finder.defer_verification():
         search = _pickling.load_search(pickled_search)
+    gc.freeze()  # Collections in the workers would copy the pages that they share.
+    return header["kind"], search if isinstance(search, list) else [search]
+
+
+class LoadedDefinition:
+    """The one definition of this process, or the exception from its loading."""
+
+    def __init__(self) -> None:
+        self.outcome: tuple[str, list[Any]] | Exception | None = None
+
+    def load_once(self, definition: bytes) -> None:
+        try:
+            self.outcome = self.outcome or load_definition(definition)
+        except Exception as error:
+            self.outcome = error
+
+    def get_searches(self) -> tuple[str, list[Any]]:
+        assert self.outcome is not None
+        if isinstance(self.outcome, Exception):
+            raise self.outcome
+        return self.outcome
+
+
+loaded_definition = LoadedDefinition()
+
+
+@functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
+def collect_methods(search_index: int) -> dict[str, Any]:
+    kind, searches = loaded_definition.get_searches()
+    search = searches[search_index]
     methods = {name: getattr(search, name) for name in METHOD_NAMES if hasattr(search, name)}
     if hasattr(search, "make_worker") and "execute" in methods:
         methods["execute"] = bind_worker(search.execute, search.make_worker)
-    if header["kind"] == "rounds":
+    if kind == "rounds":
         complete_round_methods(methods)
     methods["preserves_spawn_order"] = bool(getattr(search, "preserves_spawn_order", False))
     methods["takes_threshold"] = "make_children" in methods and count_parameters(search.make_children) > 1
-    gc.freeze()  # Collections in the workers would copy the pages that they share.
     return methods
+
+
+def load_search(problem: bytes) -> dict[str, Any]:
+    """Return the fields of `Methods` in native/user_code.hpp.
+
+    The problem of an instance starts with its index. Only the first instance has the definition, and every
+    process loads that one first.
+    """
+    index, _, definition = problem.partition(b" ") if problem[:1].isdigit() else (b"0", b"", problem)
+    loaded_definition.load_once(definition)
+    return collect_methods(int(index))

@@ -24,6 +24,9 @@ struct PythonProblem {
   void declare_arguments(Arguments& arguments) {
     arguments.add_file("definition", "The file DIR/python/definition of a job directory",
                        [this](std::string_view contents) { definition = contents; });
+    arguments.add_parser("--search-index",
+                         "With --instances: selects one of the first line's list of searches",
+                         [this](std::string_view index) { definition.insert(0, std::string(index) + ' '); });
     options.declare_arguments(arguments);
   }
 

@@ -85,8 +85,8 @@ std::string PythonValue::report() const {
 
 void load_methods(const std::string& definition) try {
   const py::dict members = import_attribute("lifeline._loading", "load_search")(py::bytes(definition));
-  const auto find_method = [&](const char* name) {
-    return members.contains(name) ? py::object(members[name]).release() : py::handle();
+  const auto find_method = [&](const char* name) {  // `_loading.py` keeps the latest members alive.
+    return members.contains(name) ? py::handle(members[name].ptr()) : py::handle();
   };
   methods = {.make_root = find_method("make_root"),
              .execute = find_method("execute"),

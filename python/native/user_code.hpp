@@ -57,7 +57,7 @@ struct Methods {
   bool takes_threshold = false;
 };
 
-/// A process runs one search, whose methods load_methods() stores here.
+/// A process runs one search at a time, whose methods load_methods() stores here.
 inline Methods methods;
 
 /// Throws InputError if this machine cannot load `definition`, or has other source code.

@@ -1,0 +1,105 @@
+"""A list of searches is one job with `--instances`."""
+
+import json
+import math
+import time
+
+import pytest
+
+import lifeline
+from n_queens import Queens
+
+
+class WeightedLeaves(lifeline.Search):
+    """Its worker has the weight, so the methods or the worker of another instance give another sum."""
+
+    def __init__(self, depth, weight):
+        self.depth, self.weight = depth, weight
+
+    def make_root(self):
+        return 0
+
+    def make_worker(self):
+        return self.weight
+
+    def execute(self, level, weight, context):
+        if level < self.depth:
+            context.spawn(level + 1)
+            context.spawn(level + 1)
+        else:
+            time.sleep(0.0005)
+            context.add(1000 // weight)
+
+    def report(self, result):
+        return self.weight, result
+
+
+class ShiftedLeaves(lifeline.BranchAndBound):
+    def __init__(self, depth, offset):
+        self.depth, self.offset = depth, offset
+
+    def make_root(self):
+        return 1
+
+    def make_children(self, state):
+        time.sleep(0.0005)
+        return [2 * state + 1, 2 * state] if state < 2**self.depth else []
+
+    def get_value(self, state):
+        return self.offset + state if state >= 2**self.depth else None
+
+    def get_bound(self, state):
+        return self.offset
+
+
+def list_results(document):
+    return [instance.result for instance in document.result.instances]
+
+
+def test_each_search_has_its_result_and_its_line(tmp_path):
+    searches = [Queens(size) for size in (4, 9, 6)]
+    document = lifeline.run(searches, nodes=2, workers=2, job_dir=tmp_path)
+    assert list_results(document) == [2, 352, 4]
+    lines = [json.loads(line) for line in (tmp_path / "instances.jsonl").read_text().splitlines()]
+    assert sorted(lines, key=lambda line: line["index"]) == document.result.instances
+    assert lifeline.run(searches, job_dir=tmp_path) == document
+    with pytest.raises(lifeline.InputError, match="other data"):
+        lifeline.run(searches[::-1], job_dir=tmp_path)
+
+
+def test_workers_alternate_between_searches_and_one_fails_alone():
+    problems = [(10, 1), (9, 2), (8, 0), (10, 5)]
+    document = lifeline.run([WeightedLeaves(*problem) for problem in problems], nodes=2, workers=3)
+    failed = document.result.instances.pop(2)
+    assert failed.state == "failed" and "ZeroDivisionError" in failed.error
+    assert [list(result) for result in list_results(document)] == [[1, 1024000], [2, 256000], [5, 204800]]
+
+
+def test_each_branch_and_bound_has_its_incumbent_and_the_options():
+    searches = [ShiftedLeaves(9, -10_000), ShiftedLeaves(10, 0), ShiftedLeaves(0, -math.inf)]
+    results = list_results(lifeline.run(searches, nodes=2, workers=2, best=2))
+    assert [[solution.value for solution in result.solutions] for result in results] == [
+        [512 - 10_000, 513 - 10_000],
+        [1024, 1025],
+        [-math.inf],
+    ]
+
+
+def test_list_of_solvers():
+    solvers = [lifeline.Knapsack([3, 4, 5], [2, 3, 4], capacity) for capacity in (4, 5, 9)]
+    assert [result.optimum for result in list_results(lifeline.run(solvers, workers=2))] == [5, 7, 12]
+
+
+@pytest.mark.parametrize("searches", [[], [Queens(4), ShiftedLeaves(1, 0)]])
+def test_list_needs_one_kind(searches):
+    with pytest.raises(ValueError, match="one kind"):
+        lifeline.run(searches)
+
+
+def test_rounds_are_refused():
+    class Rounds(Queens):
+        def set_up(self, context):
+            return 0
+
+    with pytest.raises(lifeline.InputError, match="rounds or set-up code"):
+        lifeline.run([Rounds(4)])
