@@ -43,3 +43,11 @@ Three mistakes each filled the queue again:
 
 The first design followed the best child to a leaf after one expansion in 16. That queued the siblings on the way, and needed its own state through publications. A dive is now a probe without a
 limit, which stores nothing and backtracks for as long as its time lasts.
+
+## Measured again
+
+The first comparison gave 5 times sooner, with 2 to 3 cores for the 16 workers. With about 5 cores and unchanged code, 13 runs proved 2240 after a median of 1.6 s (0.55 to 4.85), against 29 CPU-seconds
+of the thread. I had suspected that views, which the growing shards cause twice a second, cancel the waves. The reports' sequence numbers show about seven complete pairs per second in six runs, so they do not.
+
+The overrun of a time limit is the final snapshot, at 0.7 to 1.5 GB/s, plus 0.15 s for the exit. Probes keep the queues near a third of their limit. Starting the snapshot early would need the storage's rate before
+the first snapshot, and is not built.
