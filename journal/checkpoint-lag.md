@@ -34,6 +34,8 @@ changes. So only the counts mean something. They are single runs of all changes 
 | 18; 45 MB/s | 6; 1 | 0.56; 0.48 |
 | 15; 16 MB/s | 3; 0 | 0.80; 0.47 |
 
+Static closures on 64 nodes with limited links were exact and evicted no node, at a load average of about 80: 500,000 keys per node in 23.1 s, and a million in 39.1 s. At a load average of 95 to 230, the first had no result in 80 s.
+
 **Cost.** Paused workers leave a link without a queue, and checkpoints then keep more records. A static closure on 24 nodes with 6 MB/s had 43 bytes of log entries for each key. One with 10 MB/s had 36 before.
 
 ## What failed

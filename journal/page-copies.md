@@ -20,4 +20,7 @@ A joiner of four nodes with a table, on links of 25 Gbit/s. The host had a load 
 | CPU time of the joiner's network thread | 0.37 to 0.50 s | 0.19 to 0.20 s |
 | Entries of 4,000 bytes, one run: MB for each CPU-second of that thread | 626 | 755 |
 
+At a load average of about 80, single runs with pages and the full tables reached 380 MB/s with entries of 4,000 bytes, and 195 MB/s with small ones: 12% and 6% of the link. The joiner's network thread
+took 1,672 and 784 MB for each CPU-second, so it alone would still limit a copy to 54% and 25%. The goals are 80% and 60%.
+
 The share of the link is not measured on an idle host. The sender still encodes the pieces on its network thread.
