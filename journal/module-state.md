@@ -38,6 +38,7 @@ of a sentinel in the same way, so that result depended on timing. The rule is no
 | Number the objects by the memo of a pickler | The order of a set of such objects depends on their addresses, so two nodes could swap two of them. |
 | **A path of indices and fields** | Chosen. It does not lead through sets or the objects of libraries. |
 
-A task refers only to objects that are equal only to themselves, and only while their fields are unchanged, since `make_root` may change an object of the search and return it.
+A task refers only to objects that are equal only to themselves, and whose fields are immutable and unchanged, since its state may be an object of the search that it changes in place.
+The first version compared only two levels of fields, and so sent a board with a changed array as a reference: 860 for 256. A receiver whose own object has changed rebuilds the initial state.
 
 The order of a set of strings cannot be sent: the caller's hash seed is not known, and even an equal one does not keep the order in a rebuilt set.

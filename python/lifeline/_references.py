@@ -98,22 +98,17 @@ def make_resolver() -> Callable[[Reference], Any]:
     return resolve_reference
 
 
-def list_contents(value: Any) -> list[Any]:
-    """Return the fields of `value`, and the elements of those that are containers."""
-    contents = []
-    for field in list_parts(value).values():
-        is_container = type(field) in (dict, *SEQUENCE_TYPES)
-        contents += [field, *(list_parts(field).values() if is_container else ())]
-    return contents
-
-
 class Constants:
-    """The objects of a node that are equal only to themselves, such as sentinels, and precede its tasks."""
+    """The objects of a node that are equal only to themselves, such as sentinels, and precede its tasks.
+
+    A task may change its state in place, and that may be an object of the search. So a reference stands
+    only for an object whose fields are immutable or constants, and have their initial values.
+    """
 
     def __init__(self) -> None:
         self.own_module_names: set[str] = set()
         self.objects: dict[Reference, Any] = {}
-        self.entries: dict[int, tuple[Reference, list[Any]]] = {}  # By id, with the initial contents.
+        self.entries: dict[int, tuple[Reference, dict[str, Any]]] = {}  # By id, with the initial fields.
 
     def add_roots(
         self,
@@ -123,17 +118,45 @@ class Constants:
     ) -> None:
         for reference, value in index_objects(roots, user_modules, excluded_ids).values():
             kind = type(value)
-            if kind is object or (kind.__hash__ is object.__hash__ and kind.__module__ in user_modules):
+            is_plain = kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
+            if kind is object or (is_plain and kind.__module__ in user_modules):
                 self.objects[reference] = value
-                self.entries.setdefault(id(value), (reference, list_contents(value)))
+                self.entries.setdefault(id(value), (reference, list_fields(value)))
+
+    def is_unchanged(self, value: Any) -> bool:
+        pending_parts, visited_ids = [value], set()
+        while pending_parts:
+            part = pending_parts.pop()
+            if type(part) in SCALAR_TYPES or issubclass(type(part), NAMED_TYPES) or id(part) in visited_ids:
+                continue
+            visited_ids.add(id(part))
+            if type(part) in (tuple, frozenset):
+                pending_parts += part
+                continue
+            if id(part) not in self.entries:
+                return False
+            fields, initial_fields = list_fields(part), self.entries[id(part)][1]
+            if fields.keys() != initial_fields.keys():
+                return False
+            if any(field is not initial_fields[name] for name, field in fields.items()):
+                return False
+            pending_parts += fields.values()
+        return True
 
     def find_reference(self, value: Any) -> Reference | None:
-        """An object that a task has changed is no constant, so its state must travel."""
-        if id(value) not in self.entries:
-            return None
-        reference, initial_contents = self.entries[id(value)]
-        contents = list_contents(value)
-        return reference if list(map(id, contents)) == list(map(id, initial_contents)) else None
+        return self.entries[id(value)][0] if id(value) in self.entries and self.is_unchanged(value) else None
+
+    def restore_value(self, value: Any, copies: dict[int, Any]) -> Any:
+        """Return `value`, or a copy of its initial state if a task of this process has changed it."""
+        if self.is_unchanged(value):
+            return value
+        if type(value) in (tuple, frozenset):
+            return type(value)(self.restore_value(element, copies) for element in value)
+        if id(value) not in copies:
+            copy = copies[id(value)] = object.__new__(type(value))
+            for name, field in self.entries[id(value)][1].items():
+                object.__setattr__(copy, name, self.restore_value(field, copies))
+        return copies[id(value)]
 
 
 constants = Constants()
@@ -144,4 +167,4 @@ def find_constant(reference: Reference) -> Any:
         importlib.import_module(reference[0][0])
         if reference not in constants.objects:  # In the caller, which reads an exception or a table.
             return make_resolver()(reference)
-    return constants.objects[reference]
+    return constants.restore_value(constants.objects[reference], {})

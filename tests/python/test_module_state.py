@@ -259,23 +259,23 @@ def test_stolen_tasks_keep_the_identity_of_constants(tmp_path):
         import json, os, time, lifeline, model
 
         class Site:
-            def __init__(self):
-                self.labels = []
+            def __init__(self, labels=()):
+                self.labels = labels
 
         VACANCY = object()
 
         class Identities(lifeline.Search):
             def __init__(self):
-                self.sites, self.root = [Site(), Site()], Site()
+                self.sites, self.root = [Site(), Site()], Site([[]])
 
             def make_root(self):
-                self.root.labels.append("changed")
+                self.root.labels[0].append("changed")
                 return 0, model.EMPTY, model.IRON.partner, VACANCY, self.sites[1], self.root
 
             def execute(self, task, context):
                 level, empty, species, vacancy, site, root = task
                 checks = [empty is model.EMPTY, species in model.ENERGIES, vacancy is VACANCY]
-                checks += [site is self.sites[1], root.labels == ["changed"]]
+                checks += [site is self.sites[1], root.labels == [["changed"]]]
                 context.add([{tuple(checks)}, {os.getpid()}])
                 time.sleep(0.01)
                 for _ in range(2 if level < 7 else 0):
@@ -285,6 +285,26 @@ def test_stolen_tasks_keep_the_identity_of_constants(tmp_path):
         print(json.dumps([list(outcomes), len(pids) > 1]))
     """
     assert run_script(tmp_path / "script.py", source) == [[[True] * 5], True]
+
+
+def test_reference_gives_the_initial_state_after_a_task_has_changed_the_object(tmp_path):
+    """A repeated task is decoded in a process in which its first execution has run."""
+    write_modules(tmp_path, model="class Board:\n    pass\nSTART = Board()\nSTART.depth = 1")
+    statements = """
+import pickle, model
+def repeat_task():
+    encoding = lifeline._pickling.dump_task(model.START)
+    model.START.depth = 7
+    depth, model.START.depth = pickle.loads(encoding).depth, 1
+    return depth"""
+    assert evaluate_twice(tmp_path, statements, "repeat_task()") == [1, 1]
+
+
+@pytest.mark.xfail(reason="a task copies an object with a mutable field", raises=AssertionError, strict=True)
+def test_task_keeps_the_identity_of_an_object_with_a_list(tmp_path):
+    write_modules(tmp_path, model="class Species:\n    pass\nIRON = Species()\nIRON.charges = [2]")
+    copy = "pickle.loads(lifeline._pickling.dump_task(model.IRON))"
+    assert evaluate_twice(tmp_path, "import pickle, model", f"int({copy} is model.IRON)")[1] == 1
 
 
 @pytest.mark.xfail(reason="the order of a set differs between processes", raises=AssertionError, strict=True)
