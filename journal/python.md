@@ -51,3 +51,8 @@ The price of the hashes is that a job cannot be resumed after a fix, as `restart
 
 The launcher is a new process in its own session, started without a fork of the interpreter, so a caller with BLAS threads is safe, and Ctrl-C arrives once. Suspending four nodes takes 0.11 to 0.15 s.
 `run` does not kill the nodes after 1 s, because a large final snapshot is worth more than the wait.
+
+## The speedup of NumPy tasks
+
+Sixteen workers reach 11.1 to 11.6 times a loop, with 1.33 to 1.39 times its CPU time, so 15.4 of them are busy. A profile of eight workers has 90% of their samples in BLAS and LAPACK, 5% in the interpreter and NumPy,
+3% in the kernel and 0.9% in the binding. So the same calls take longer, probably because the vCPUs share cores. `measure_python.py speedup` now also runs 16 independent loops, which would confirm that on an idle host.

@@ -25,7 +25,11 @@ One takes about 18 µs, so batches last 4 ms in place of 0.2 ms. That alone left
 - A batch grew fourfold at most, so each new chunk began with five short ones. For processes it grows 32-fold.
 
 The two changes were not timed separately. The host was overloaded, so [the figures](../docs/performance.md#worker-processes) are CPU times. Large maps miss the goal because a process cannot move its entries into the node's tables, and
-encodes them instead; a table in each process is the next thing to try. Short rounds miss it because each chunk costs three round trips or more, and each round one to make the bag.
+encodes them instead. Short rounds miss it because each chunk costs three round trips or more, and each round one to make the bag.
+
+At first each such encoding was an ordinary delta. Its rate limit let the private maps outgrow the cache, and the final merge got every key once for each worker. The node's threads now merge them into one
+table for each checkpoint. For 10^7 tasks and 10^6 keys on 16 workers of a loaded host, that took the CPU time from 6.7 to 7.9 s down to 4.4 to 4.6 s, against 2.4 for threads, and the largest process from 460 to 580 MB down to 170 to 200.
+The elapsed time fell from 2.3 to 2.6 s to 1.5 to 2.6 s. What remains is serial: the merge under the lock of user code, and the decoding for `report`. A map of built-in types would need neither.
 
 Inspecting a running task from a second thread, as the monitor does for threads, would run the user's serializers beside `execute`, and needs Python's lock. So the tasks behind a first long task wait for it.
 
