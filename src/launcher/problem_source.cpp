@@ -93,8 +93,8 @@ void use_recorded_solution_path(const Program& program, NodeSettings& settings) 
   }
   if (!state.result && state.description) {
     // A joiner does not choose the path, so it must learn here that the job has another.
-    locate_solutions(directory, state.description->solutions, read_solution_path(program, *settings.problem),
-                     settings.solution_path, state.run_number + 1);
+    find_solution_path(directory, *state.description, read_solution_path(program, *settings.problem),
+                       settings.solution_path, state.run_number + 1);
   }
 }
 

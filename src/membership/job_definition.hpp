@@ -101,11 +101,11 @@ static_assert(settings.get_max_rejoin_delay() + settings.get_integration_duratio
 
 /// Where a run writes its solutions. It differs from the problem's path once the files have been moved.
 struct SolutionLocation {
-  std::string path;  ///< Absolute. Empty if the job has no solution file.
-  /// The partial files of earlier runs belong to the job directory from which this one was copied.
+  std::string path;                  ///< Absolute. Empty if the job has no solution file.
+  std::string job_directory;         ///< Canonical. Empty for a sequential search.
+  bool is_in_job_directory = false;  ///< Of the partial file, which otherwise lies beside `path`.
+  /// The partial files of earlier runs are only read, since another job directory or run may need them.
   std::uint32_t first_owned_run_number = 1;
-  /// The files of earlier runs came with a transfer, so another job directory may have the same claim (R68).
-  std::uint32_t first_local_run_number = 1;
 };
 
 /// The constant part of a job. A joiner receives it with its first view.

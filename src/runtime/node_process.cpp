@@ -316,7 +316,7 @@ class NodeProcess {
     }
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
     const std::optional<SolutionRecord> solutions =
-        locate_solutions(directory_, description.solutions, host_.get_solution_path(job.problem.get_view()),
+        locate_solutions(directory_, description, host_.get_solution_path(job.problem.get_view()),
                          settings_.solution_path, job.run_number);
     if (solutions && !point.snapshots.empty()) {
       check_solution_transfer(directory_, description, *solutions, point.snapshots.front(), job.run_number);

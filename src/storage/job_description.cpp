@@ -29,11 +29,10 @@ std::string format_job_description(const JobDescription& description) {
   }
   if (const std::optional<SolutionRecord>& solutions = description.solutions) {
     json["solutions"] = {{"first_owned_run", solutions->location.first_owned_run_number},
-                         {"first_local_run", solutions->location.first_local_run_number},
-                         {"job_directory_inode", solutions->job_directory_inode},
-                         {"output_directory_inode", solutions->output_directory_inode}};
+                         {"is_in_job_directory", solutions->location.is_in_job_directory},
+                         {"job_directory_inode", solutions->job_directory_inode}};
     store_path(json["solutions"], "path", solutions->location.path);
-    store_path(json["solutions"], "job_directory", solutions->job_directory);
+    store_path(json["solutions"], "job_directory", solutions->location.job_directory);
   }
   if (description.has_version_1_names) {
     json["has_version_1_names"] = true;
@@ -82,13 +81,15 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
     }
     if (json.contains("solutions")) {
       const Json& solutions = json.at("solutions");
-      description.solutions = {.location = {.path = load_path(solutions, "path"),
-                                            .first_owned_run_number = std::max(
-                                                solutions.at("first_owned_run").get<std::uint32_t>(), 1U),
-                                            .first_local_run_number = solutions.value("first_local_run", 1U)},
-                               .job_directory = load_path(solutions, "job_directory"),
-                               .job_directory_inode = solutions.at("job_directory_inode"),
-                               .output_directory_inode = solutions.at("output_directory_inode")};
+      // Earlier releases did not change the files before `first_local_run` either.
+      description.solutions = {
+          .location = {.path = load_path(solutions, "path"),
+                       .job_directory = load_path(solutions, "job_directory"),
+                       .is_in_job_directory = solutions.value("is_in_job_directory", false),
+                       .first_owned_run_number =
+                           std::max({solutions.at("first_owned_run").get<std::uint32_t>(),
+                                     solutions.value("first_local_run", 1U), 1U})},
+          .job_directory_inode = solutions.at("job_directory_inode")};
     }
     if (json.contains("first_run_with_marker_record")) {
       description.first_marker_record_run_number =

@@ -18,12 +18,10 @@ struct SnapshotName {
   friend auto operator<=>(const SnapshotName&, const SnapshotName&) = default;
 };
 
-/// Where the latest run writes its solutions, and what shows that a directory was moved or copied since.
+/// Where the latest run writes its solutions, and what shows that its directory was moved or copied since.
 struct SolutionRecord {
   SolutionLocation location;
-  std::string job_directory;  ///< Canonical.
   std::uint64_t job_directory_inode = 0;
-  std::uint64_t output_directory_inode = 0;
 };
 
 /// The contents of job.json.

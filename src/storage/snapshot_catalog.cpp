@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
 #include <set>
 
 #include "lifeline/detail/codec.hpp"
@@ -25,45 +24,6 @@ constexpr std::size_t kept_snapshot_count = 2;
       "the job's saved work cannot be read, and nothing was deleted: {}. Complete the copy or restore the "
       "files, and start the job again. To discard the saved work, run `lifeline restart --from-root`",
       cause));
-}
-
-fs::path get_solution_size_path(const JobDirectory& directory, SnapshotName snapshot) {
-  return directory.get_run_path(snapshot.run_number) /
-         fmt::format("solution-size-{}", to_number(snapshot.id));
-}
-
-/// The record matters only to a backup that is extracted over the job, so a failure fails no snapshot.
-void record_solution_size(const JobDirectory& directory, const JobDescription& description,
-                          SnapshotName snapshot) {
-  try {
-    if (const std::optional<std::uint64_t> size =
-            read_partial_file_size(directory, description, snapshot.run_number)) {
-      replace_file(get_solution_size_path(directory, snapshot), fmt::format("{}\n", *size));
-    }
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
-  }
-}
-
-/// Whether the partial solution file is shorter than it was when the snapshot was saved.
-bool has_older_partial_file(const JobDirectory& directory, const JobDescription& description,
-                            SnapshotName snapshot) {
-  const std::string text = read_shared_file(get_solution_size_path(directory, snapshot)).value_or("");
-  std::uint64_t size = 0;
-  std::from_chars(text.data(), text.data() + text.size(), size);
-  return size > 0 &&
-         read_partial_file_size(directory, description, snapshot.run_number).value_or(size) < size;
-}
-
-/// For a snapshot that job.json does not list. Throws DecodeError if its lines are lost, so that the founder
-/// tries the listed ones, whose partial file may have come with a backup.
-void check_partial_file(const JobDirectory& directory, const JobDescription& description,
-                        SnapshotName snapshot, std::uint32_t last_run_number) {
-  if (has_older_partial_file(directory, description, snapshot)) {
-    throw DecodeError("its partial solution file was replaced by a shorter one");
-  }
-  if (has_damaged_partial_file(directory, description, snapshot, last_run_number)) {
-    throw DecodeError("its partial solution file is missing or was changed");
-  }
 }
 
 /// Precedes the listing of `snapshots`: a writer may have died before it synced the name of its manifest.
@@ -181,13 +141,10 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
             program != description.fingerprints.program) {
           throw DecodeError(fmt::format("{}: another build, {}, has saved it", manifest_name, program));
         }
-        // The backup that brought that job.json has then replaced a lost partial file, too.
-        if (has_list && candidate->run_number > description.run_number &&
-            has_lost_partial_file(*directory_, description, candidate->run_number, last_run_number)) {
-          throw DecodeError("its partial solution file is missing");
-        }
-        if (is_written_by_founder && std::ranges::count(description.snapshots, *candidate) == 0) {
-          check_partial_file(*directory_, description, *candidate, last_run_number);
+        // The backup that brought an older job.json may also have the partial file of an older snapshot.
+        if (is_written_by_founder && std::ranges::count(description.snapshots, *candidate) == 0 &&
+            has_damaged_partial_file(*directory_, description, *candidate, last_run_number)) {
+          throw DecodeError("its partial solution file is missing or was changed");
         }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
@@ -249,7 +206,6 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
     try {
       sync_manifests(*this, description->snapshots, listed_snapshots);
       directory_->restrict_to_run(snapshot.run_number).write_description(*description);
-      record_solution_size(*directory_, *description, snapshot);
     } catch (const SupersededError&) {
       return;
     } catch (const std::system_error&) {
@@ -283,7 +239,6 @@ void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshot
     // The manifest goes first, so that an interrupted deletion does not look like a damaged snapshot.
     discard_files(get_snapshot_path(snapshot) / manifest_name);
     discard_files(get_snapshot_path(snapshot));
-    discard_files(get_solution_size_path(*directory_, snapshot));
   }
 }
 

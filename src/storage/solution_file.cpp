@@ -26,6 +26,23 @@ void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
   }
 }
 
+/// Returns false if `source` is absent. The founder could link between the directories, but this node may
+/// have them on separate mounts.
+bool replace_with_link_or_copy(const std::filesystem::path& path, const std::filesystem::path& source) {
+  try {
+    return replace_with_link(path, source);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::cross_device_link) {
+      throw;
+    }
+  }
+  const TemporaryFile copy(path);
+  std::filesystem::copy_file(source, copy.get_path());
+  sync_path(copy.get_path());
+  copy.rename_to(path);
+  return true;
+}
+
 }  // namespace
 
 SolutionDigest SolutionFile::open_file(const WrittenSolutions& written) const {
@@ -66,11 +83,17 @@ std::optional<SolutionDigest> SolutionFile::publish_file(const SolutionDigest& d
   if (actual && *actual != digest) {
     throw_changed_solutions(part_path, describe_solution_digest(digest), describe_solution_digest(*actual));
   }
-  if (!has_shared_file(part_path) || !replace_with_link(parts_.get_final_path(), part_path)) {
-    throw_missing_solutions(part_path);
+  const std::filesystem::path& path = parts_.get_final_path();
+  if (!has_shared_file(part_path) || !replace_with_link_or_copy(path, part_path)) {
+    throw_missing_solutions(has_shared_file(part_path) ? path.parent_path() : part_path);
   }
-  sync_path(part_path.parent_path());
+  sync_path(path.parent_path());
   return actual;
+}
+
+void SolutionFile::remove_parts() const {
+  parts_.remove_files(parts_.get_run_number() + 1);
+  discard_files(parts_.get_marker_path());
 }
 
 void DiskSolutionStore::start_opening(const JobDefinition& job, WrittenSolutions written) {

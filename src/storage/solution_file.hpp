@@ -25,8 +25,8 @@ class SolutionFile {
   std::optional<SolutionDigest> publish_file(const SolutionDigest& digest,
                                              Duration read_timeout = Duration::max()) const;
 
-  /// Removes the partial files of this run and the earlier ones. Ignores errors.
-  void remove_parts() const { parts_.remove_files(parts_.get_run_number() + 1); }
+  /// Removes the marker, and the partial files of this run and the earlier ones. Ignores errors.
+  void remove_parts() const;
 
  private:
   SolutionParts parts_;

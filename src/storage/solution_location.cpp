@@ -9,7 +9,6 @@
 #include "os/console.hpp"
 #include "os/quantities.hpp"
 #include "os/signals.hpp"
-#include "storage/path_json.hpp"
 #include "storage/solution_parts.hpp"
 #include "storage/solution_snapshot.hpp"
 #include "storage/solution_takeover.hpp"
@@ -25,171 +24,87 @@ std::pair<std::string, BytesView> split_problem(const Program& program, BytesVie
   return {std::move(path), decoder.get_remainder()};
 }
 
-bool is_same_file_name(const fs::path& first, const fs::path& second) {
-  std::error_code ignored;
-  return first == second || (first.filename() == second.filename() &&
-                             fs::equivalent(first.parent_path(), second.parent_path(), ignored));
-}
-
 /// Returns the path that is related to the job directory as the recorded one was.
-fs::path relocate_path(const JobDirectory& directory, const SolutionRecord& record) {
-  const fs::path& path = record.location.path;
-  const fs::path relocated_path =
-      (fs::canonical(directory.get_path()) / path.lexically_relative(record.job_directory))
-          .lexically_normal();
-  // The inode number spares a copy the access to the original's file system, which may not answer.
-  const bool may_be_alias = relocated_path != path && (record.output_directory_inode == 0 ||
-                                                       read_inode_number(relocated_path.parent_path()) ==
-                                                           record.output_directory_inode);
-  return may_be_alias && is_same_file_name(relocated_path, path) ? path : relocated_path;
+fs::path relocate_path(const JobDirectory& directory, const SolutionLocation& location) {
+  return (fs::canonical(directory.get_path()) /
+          fs::path(location.path).lexically_relative(location.job_directory))
+      .lexically_normal();
 }
 
-/// The partial files of a job, which their names identify among those of other jobs.
-class PartialFiles {
+/// Returns the path that satisfies `is_match` and is closest to the job directory, among those that end like
+/// `original_path`, or else an empty one.
+fs::path find_closest_path(const JobDirectory& directory, const fs::path& original_path,
+                           const std::function<bool(const fs::path&)>& is_match) {
+  for (fs::path ancestor = fs::canonical(directory.get_path());; ancestor = ancestor.parent_path()) {
+    fs::path suffix;
+    for (fs::path rest = original_path; rest.has_filename(); rest = rest.parent_path()) {
+      suffix = suffix.empty() ? rest.filename() : rest.filename() / suffix;
+      if (const fs::path path = ancestor / suffix;
+          ::access(path.parent_path().c_str(), R_OK | W_OK) == 0 && is_match(path)) {
+        return path;
+      }
+    }
+    if (!ancestor.has_filename()) {
+      return {};
+    }
+  }
+}
+
+/// The files of runs 1 to `last_run_number`, which their names identify among those of other jobs.
+class EarlierRuns {
  public:
-  PartialFiles(const JobDirectory& directory, std::uint64_t start_unix_time_ns, std::uint32_t last_run_number)
-      : job_{.start_unix_time_ns = start_unix_time_ns, .run_number = last_run_number} {
+  EarlierRuns(const JobDirectory& directory, const JobDescription& description, std::uint32_t last_run_number)
+      : directory_(directory),
+        record_(description.solutions),
+        job_{.start_unix_time_ns = description.start_unix_time_ns, .run_number = last_run_number} {
     for (std::uint32_t run_number = 1; run_number <= last_run_number; ++run_number) {
       job_.run_nonces.push_back(directory.read_run_nonce(run_number));
     }
   }
 
-  [[nodiscard]] SolutionParts locate_parts(const fs::path& final_path) const {
+  /// The result names the files beside `path`, and lists those in the job directory as its other location.
+  [[nodiscard]] SolutionParts locate_parts(const fs::path& path) const {
     JobDefinition job = job_;
-    job.solutions.path = final_path;
+    job.solutions = {.path = path, .job_directory = fs::canonical(directory_.get_path())};
     return SolutionParts(job);
   }
 
-  [[nodiscard]] bool has_files(const fs::path& final_path, std::uint32_t first_run_number = 1) const {
-    return job_.run_number > 0 && locate_parts(final_path).has_files(first_run_number);
+  /// Returns the path beside which a marker or a partial file lies, or an empty one. A complete copy of the
+  /// job does not access the file system of the original, which may not answer.
+  [[nodiscard]] fs::path find_marked_path(const fs::path& original_path,
+                                          const fs::path& requested_path) const {
+    const auto is_marked = [this](const fs::path& path) {
+      const SolutionParts parts = locate_parts(path);
+      return job_.run_number > 0 && !path.empty() &&
+             (parts.has_files() || has_shared_file(parts.get_marker_path()));
+    };
+    std::vector<fs::path> paths{requested_path};
+    if (record_) {
+      paths.insert(paths.end(), {relocate_path(directory_, record_->location), record_->location.path});
+    }
+    const auto path = std::ranges::find_if(paths, is_marked);
+    if (path != paths.end()) {
+      return *path;
+    }
+    // Release 0.1 recorded no path, and release 0.2 replaced the bytes of a path that are not UTF-8.
+    const bool is_path_known = record_ && record_->location.path.find("\uFFFD") == std::string::npos;
+    return is_path_known ? fs::path() : find_closest_path(directory_, original_path, is_marked);
   }
 
  private:
+  const JobDirectory& directory_;
+  std::optional<SolutionRecord> record_;
   JobDefinition job_;
 };
 
-/// For a job without a SolutionRecord. Returns the path that satisfies `has_files` and is closest to the job
-/// directory, among those that end like `original_path`.
-fs::path find_closest_path(const JobDirectory& directory, const fs::path& original_path,
-                           const std::function<bool(const fs::path&)>& has_files) {
-  const fs::path canonical_path = fs::weakly_canonical(original_path);
-  for (fs::path ancestor = fs::canonical(directory.get_path());
-       *canonical_path.lexically_relative(ancestor).begin() == ".."; ancestor = ancestor.parent_path()) {
-    fs::path suffix;
-    for (fs::path rest = original_path; rest.has_filename(); rest = rest.parent_path()) {
-      suffix = suffix.empty() ? rest.filename() : rest.filename() / suffix;
-      if (const fs::path path = ancestor / suffix;
-          ::access(path.parent_path().c_str(), R_OK | W_OK) == 0 && has_files(path)) {
-        return path;
-      }
-    }
+bool can_link_between(const fs::path& source_directory, const fs::path& path) {
+  try {
+    const TemporaryFile source(source_directory / "link-test");
+    source.write_contents("", {});
+    return source.link_to(TemporaryFile(path).get_path());
+  } catch (const std::system_error&) {
+    return false;  // The opening of the partial file reports any other cause.
   }
-  return original_path;
-}
-
-/// Release 0.2 did not record the bytes of a path that are not UTF-8, but the problem has them.
-std::optional<SolutionRecord> restore_path_bytes(std::optional<SolutionRecord> record,
-                                                 const fs::path& original_path) {
-  const auto restore_components = [&](const fs::path& path) {
-    fs::path restored_path;
-    for (const fs::path& component : path) {
-      const auto original =
-          std::find_if(original_path.begin(), original_path.end(),
-                       [&](const fs::path& other) { return replace_invalid_utf8(other) == component; });
-      restored_path /= original != original_path.end() ? *original : component;
-    }
-    return restored_path;
-  };
-  if (record) {
-    record->location.path = restore_components(record->location.path);
-    record->job_directory = restore_components(record->job_directory);
-  }
-  return record;
-}
-
-/// `relocated_path` must not be another name of `recorded_path`.
-fs::path choose_path(const PartialFiles& files, const fs::path& original_path, const fs::path& recorded_path,
-                     const fs::path& relocated_path, const fs::path& requested_path) {
-  for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
-    if (path.empty() || !files.has_files(path)) {
-      continue;
-    }
-    if (!requested_path.empty() && path != requested_path) {
-      throw std::runtime_error(
-          fmt::format("--solutions: the job writes to {0}, not to {1}; to change that, move {0}.part-* to "
-                      "{1}.part-* while "
-                      "the job is suspended",
-                      path.string(), requested_path.string()));
-    }
-    return path != relocated_path && is_same_file_name(path, recorded_path) ? recorded_path : path;
-  }
-  if (!requested_path.empty()) {
-    return requested_path;
-  }
-  return fs::exists(recorded_path.parent_path()) ? recorded_path : relocated_path;
-}
-
-/// Release 0.1 wrote no SolutionRecord, and `lifeline restart` has none for a job.json that it replaces. In
-/// the latter case the ids in the names of the partial files are unknown too.
-fs::path choose_unrecorded_path(const JobDirectory& directory, const PartialFiles& files,
-                                const fs::path& original_path, const fs::path& requested_path) {
-  const auto has_own_files = [&](const fs::path& path) { return files.has_files(path); };
-  const fs::path closest_path = find_closest_path(directory, original_path, has_own_files);
-  fs::path path = choose_path(files, original_path, original_path,
-                              is_same_file_name(closest_path, original_path) ? original_path : closest_path,
-                              requested_path);
-  if (requested_path.empty() && !files.has_files(path)) {
-    const auto has_any_parts = [&](const fs::path& other) {
-      return !files.locate_parts(other).list_all_parts().empty();
-    };
-    if (const fs::path copied_path = find_closest_path(directory, original_path, has_any_parts);
-        !is_same_file_name(copied_path, path)) {
-      throw UnreadableJobError(
-          fmt::format("{} does not say whether the job writes its solutions to {} or to {}. Restore that "
-                      "file, or give the "
-                      "problem's arguments with --solutions",
-                      directory.get_description_path().string(), copied_path.string(), path.string()));
-    }
-  }
-  return path;
-}
-
-fs::path find_current_path(const JobDirectory& directory, const PartialFiles& files,
-                           const SolutionRecord& record) {
-  return choose_path(files, {}, record.location.path, relocate_path(directory, record), {});
-}
-
-bool is_other_job_directory(const fs::path& path, const SolutionRecord& record) {
-  std::error_code ignored;
-  return fs::exists(path / "job.json", ignored) && !fs::equivalent(path, record.job_directory, ignored);
-}
-
-/// Returns whether another job directory has the recorded position relative to the path of `record`, and so
-/// resumes from the files there. Unlike an inode number, that position survives a transfer.
-bool has_transferred_original(const SolutionRecord& previous, const SolutionRecord& record) {
-  const fs::path previous_path = previous.location.path;
-  const fs::path path = record.location.path;
-  const fs::path original_directory =
-      (path.parent_path() / fs::path(previous.job_directory).lexically_relative(previous_path.parent_path()))
-          .lexically_normal();
-  return is_other_job_directory(original_directory, record) &&
-         is_same_file_name((original_directory / previous_path.lexically_relative(previous.job_directory))
-                               .lexically_normal(),
-                           path);
-}
-
-/// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
-void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
-  const bool is_copy = record.job_directory_inode != previous.job_directory_inode ||
-                       is_other_job_directory(previous.job_directory, record);
-  const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
-  record.location.first_owned_run_number =
-      (is_copy && has_same_output) || has_transferred_original(previous, record)
-          ? run_number
-          : std::min(previous.location.first_owned_run_number, run_number);
-  record.location.first_local_run_number =
-      is_copy || !has_same_output ? run_number
-                                  : std::min(previous.location.first_local_run_number, run_number);
 }
 
 void record_verification(const JobDirectory& directory, const ResultDocument& result) {
@@ -216,41 +131,61 @@ bool differ_in_solution_path_only(const Program& program, BytesView first_proble
   return !first_path.empty() && !second_path.empty() && first_search == second_search;
 }
 
+fs::path find_solution_path(const JobDirectory& directory, const JobDescription& description,
+                            const fs::path& original_path, const fs::path& requested_path,
+                            std::uint32_t run_number) {
+  const EarlierRuns runs(directory, description, run_number - 1);
+  fs::path path = runs.find_marked_path(original_path, requested_path);
+  if (!path.empty() && !requested_path.empty() && path != requested_path) {
+    throw std::runtime_error(
+        fmt::format("--solutions: the job writes to {0}, not to {1}; to change that, move {0}.part-* to "
+                    "{1}.part-* while the job is suspended",
+                    path.string(), requested_path.string()));
+  }
+  if (!path.empty() || !requested_path.empty()) {
+    return path.empty() ? requested_path : path;
+  }
+  if (const std::optional<SolutionRecord>& record = description.solutions) {
+    path = record->location.path;
+    return fs::exists(path.parent_path()) ? path : relocate_path(directory, record->location);
+  }
+  // `lifeline restart` has replaced a lost job.json, so the ids in the names of the files are unknown.
+  const auto has_any_parts = [&](const fs::path& other) {
+    return !runs.locate_parts(other).list_all_parts().empty();
+  };
+  path = run_number > 1 ? find_closest_path(directory, original_path, has_any_parts) : fs::path();
+  if (!path.empty() && path != original_path) {
+    throw UnreadableJobError(
+        fmt::format("{} does not say whether the job writes its solutions to {} or to {}. Restore that "
+                    "file, or give the problem's arguments with --solutions",
+                    directory.get_description_path().string(), path.string(), original_path.string()));
+  }
+  return original_path;
+}
+
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
-                                               const std::optional<SolutionRecord>& previous_record,
+                                               const JobDescription& description,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number) {
   if (original_path.empty()) {
     return std::nullopt;
   }
-  const PartialFiles files(
-      directory, directory.read_description().value_or(JobDescription{}).start_unix_time_ns, run_number - 1);
-  const auto has_files = [&](const SolutionRecord& record) {
-    return files.has_files(find_current_path(directory, files, record));
-  };
-  std::optional<SolutionRecord> previous = restore_path_bytes(previous_record, original_path);
-  if (previous && previous->location.path != previous_record->location.path && !has_files(*previous) &&
-      has_files(*previous_record)) {
-    previous = previous_record;  // An earlier build has written under the recorded name.
-  }
-  fs::path path = requested_path.empty() ? original_path : requested_path;
-  if (previous) {
-    path = choose_path(files, original_path, previous->location.path, relocate_path(directory, *previous),
-                       requested_path);
-  } else if (run_number > 1) {
-    path = choose_unrecorded_path(directory, files, original_path, requested_path);
-  }
-  SolutionRecord record;
-  record.location.path = path;
-  record.job_directory = fs::canonical(directory.get_path());
-  record.job_directory_inode = read_inode_number(directory.get_path());
-  record.output_directory_inode = read_inode_number(path.parent_path());
-  if (previous) {
-    assign_ownership(*previous, record, run_number);
-  } else {
-    // Nothing tells whether this directory is a copy, so a file at the original path stays as it is.
-    record.location.first_owned_run_number = is_same_file_name(path, original_path) ? run_number : 1;
-    record.location.first_local_run_number = run_number;
+  SolutionRecord record{.location = {.path = find_solution_path(directory, description, original_path,
+                                                                requested_path, run_number),
+                                     .job_directory = fs::canonical(directory.get_path()),
+                                     .first_owned_run_number = run_number},
+                        .job_directory_inode = read_inode_number(directory.get_path())};
+  SolutionLocation& location = record.location;
+  const SolutionRecord previous = description.solutions.value_or(SolutionRecord{});
+  // Every copy of the job directory finds a file beside FILE, so only the unmoved original may change it.
+  const bool owns_file_beside_path = !previous.location.is_in_job_directory &&
+                                     previous.location.path == location.path &&
+                                     previous.location.job_directory == location.job_directory &&
+                                     previous.job_directory_inode == record.job_directory_inode;
+  location.is_in_job_directory = !owns_file_beside_path && !directory.is_temporary() &&
+                                 can_link_between(location.job_directory, location.path);
+  if (owns_file_beside_path || (location.is_in_job_directory && previous.location.is_in_job_directory)) {
+    location.first_owned_run_number = std::min(previous.location.first_owned_run_number, run_number);
   }
   return record;
 }
@@ -258,11 +193,13 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
 void check_solution_transfer(const JobDirectory& directory, const JobDescription& description,
                              const SolutionRecord& record, SnapshotName snapshot, std::uint32_t run_number) {
   const std::optional<SolutionRecord>& previous = description.solutions;
-  if (previous && previous->job_directory == record.job_directory) {
+  if (previous && previous->location.job_directory == record.location.job_directory) {
     return;
   }
-  const PartialFiles files(directory, description.start_unix_time_ns, run_number - 1);
-  const SolutionParts parts = files.locate_parts(record.location.path);
+  const EarlierRuns runs(directory, description, run_number - 1);
+  const std::vector<SolutionParts> locations = runs.locate_parts(record.location.path).list_locations();
+  const SolutionParts& parts =
+      previous && previous->location.is_in_job_directory ? locations.back() : locations.front();
   for (std::uint32_t run = snapshot.run_number; run < run_number; ++run) {
     if (has_shared_file(parts.get_part_path(run))) {
       return;  // The path is right, and the takeover checks the contents.
@@ -279,8 +216,9 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
   }
   const fs::path part_path = parts.get_part_path(saved.run_number);
   const fs::path relocated_path =
-      previous ? files.locate_parts(relocate_path(directory, *previous)).get_part_path(saved.run_number)
-               : part_path;
+      previous && !previous->location.is_in_job_directory
+          ? runs.locate_parts(relocate_path(directory, previous->location)).get_part_path(saved.run_number)
+          : part_path;
   throw UnreadableJobError(fmt::format(
       "the job directory may be an incomplete copy, and nothing was deleted: {} is missing{}. Complete the "
       "copy or restore the file, and start the job again. If the file is in another directory, give the "
@@ -295,44 +233,17 @@ bool has_damaged_partial_file(const JobDirectory& directory, const JobDescriptio
     return false;
   }
   const WrittenSolutions saved = read_saved_solutions(directory, snapshot);
-  if (!saved.digest || saved.ranges.empty()) {
+  const std::optional<Bytes> problem = directory.read_problem(description.fingerprints.problem);
+  if (!saved.digest || saved.ranges.empty() || !problem) {
     return false;
   }
-  const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
-  fs::path path;
-  if (description.solutions) {
-    path = find_current_path(directory, files, *description.solutions);
-  } else if (const std::optional<Bytes> problem = directory.read_problem(description.fingerprints.problem)) {
-    // The job.json is of release 0.1. The problem of a job that has written lines starts with their path.
-    path = find_closest_path(directory, Decoder(*problem).read<std::string>(),
-                             [&files](const fs::path& other) { return files.has_files(other); });
-  }
-  return !path.empty() && files.has_files(path) && !may_have_saved_lines(files.locate_parts(path), saved);
-}
-
-bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
-                           std::uint32_t run_number, std::uint32_t last_run_number) {
-  if (!description.solutions) {
-    return false;
-  }
-  const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
-  const fs::path path = find_current_path(directory, files, *description.solutions);
-  return files.has_files(path) && !files.has_files(path, run_number);
-}
-
-std::optional<std::uint64_t> read_partial_file_size(const JobDirectory& directory,
-                                                    const JobDescription& description,
-                                                    std::uint32_t run_number) {
-  if (!description.solutions) {
-    return std::nullopt;
-  }
-  const PartialFiles files(directory, description.start_unix_time_ns, run_number);
-  std::error_code error;
-  const std::uint64_t size =
-      fs::file_size(files.locate_parts(find_current_path(directory, files, *description.solutions))
-                        .get_part_path(run_number),
-                    error);
-  return error ? std::nullopt : std::optional(size);
+  // The problem of a job that has written lines starts with their path.
+  const fs::path original_path = Decoder(*problem).read<std::string>();
+  const EarlierRuns runs(directory, description, last_run_number);
+  const fs::path path = runs.find_marked_path(original_path, {});
+  const SolutionParts parts = runs.locate_parts(path.empty() ? original_path : path);
+  return std::ranges::any_of(parts.list_locations(), &SolutionParts::has_files) &&
+         !may_have_saved_lines(parts, saved);
 }
 
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
@@ -344,7 +255,7 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
   const std::optional<JobDescription> description = directory.read_description();
   if (requested_path.empty() && description && description->solutions) {
     // A copy's own file is the one that its user will read, whatever the original holds.
-    if (const fs::path relocated_path = relocate_path(directory, *description->solutions);
+    if (const fs::path relocated_path = relocate_path(directory, description->solutions->location);
         has_shared_file(relocated_path)) {
       path = relocated_path;
     }

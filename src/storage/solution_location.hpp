@@ -15,11 +15,18 @@ std::string read_solution_path(const Program& program, BytesView problem);
 /// Returns whether the problems are equal except for the paths of their solution files.
 bool differ_in_solution_path_only(const Program& program, BytesView first_problem, BytesView second_problem);
 
-/// Returns where run `run_number` writes, or nothing if `original_path`, from read_solution_path, is empty.
-/// `requested_path` is the value of --solutions that this process was given, if any. Throws
-/// std::runtime_error if the job's partial file is at another path.
+/// Returns the path of the solution file for run `run_number`. `original_path` is from read_solution_path,
+/// and `requested_path` is the value of --solutions that this process was given, if any. Throws
+/// std::runtime_error if the job's marker or partial file is beside another path.
+std::filesystem::path find_solution_path(const JobDirectory& directory, const JobDescription& description,
+                                         const std::filesystem::path& original_path,
+                                         const std::filesystem::path& requested_path,
+                                         std::uint32_t run_number);
+
+/// For the founder: like find_solution_path, and chooses the directory of the partial file. Returns nothing
+/// if `original_path` is empty.
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
-                                               const std::optional<SolutionRecord>& previous_record,
+                                               const JobDescription& description,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number);
 
@@ -33,15 +40,6 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
 /// Throws like SnapshotReader.
 bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,
                               SnapshotName snapshot, std::uint32_t last_run_number);
-
-/// Returns whether the job has a partial file of a run before `run_number`, and of no later one.
-bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
-                           std::uint32_t run_number, std::uint32_t last_run_number);
-
-/// Returns nothing if the run has no partial file.
-std::optional<std::uint64_t> read_partial_file_size(const JobDirectory& directory,
-                                                    const JobDescription& description,
-                                                    std::uint32_t run_number);
 
 /// Reads the solution file of `result`, if it has one. Throws std::runtime_error unless the file is intact.
 /// Records a success in a document that has `is_verified` false. A notice or an interrupt stops the reading

@@ -21,19 +21,19 @@ constexpr std::size_t read_size = std::size_t{256} << 10U;
 /// What one thread reads at a time.
 constexpr std::uint64_t segment_size = std::uint64_t{4} << 20U;
 
-std::string get_part_prefix(const fs::path& final_path) {
-  return final_path.filename().string() + ".part-";
+std::string get_part_prefix(const fs::path& stem) {
+  return stem.filename().string() + ".part-";
 }
 
-std::string get_side_prefix(const fs::path& final_path) {
-  return fmt::format(".{}.run-", final_path.filename().string());
+std::string get_side_prefix(const fs::path& stem) {
+  return fmt::format(".{}.run-", stem.filename().string());
 }
 
-std::vector<fs::path> list_siblings(const fs::path& final_path, std::string_view prefix) {
+std::vector<fs::path> list_siblings(const fs::path& stem, std::string_view prefix) {
   std::vector<fs::path> paths;
-  for (const std::string& name : list_directory(final_path.parent_path())) {
+  for (const std::string& name : list_directory(stem.parent_path())) {
     if (name.starts_with(prefix)) {
-      paths.push_back(final_path.parent_path() / name);
+      paths.push_back(stem.parent_path() / name);
     }
   }
   return paths;
@@ -73,26 +73,55 @@ SolutionDigest read_segment_digest(const FileDescriptor& file, SolutionRange ran
 
 SolutionParts::SolutionParts(const JobDefinition& job)
     : final_path_(job.solutions.path),
-      first_owned_run_number_(job.solutions.first_owned_run_number),
-      first_local_run_number_(std::max(first_owned_run_number_, job.solutions.first_local_run_number)) {
+      stem_(job.solutions.path),
+      first_owned_run_number_(job.solutions.first_owned_run_number) {
+  if (!job.solutions.job_directory.empty()) {
+    other_stem_ = fs::path(job.solutions.job_directory) / "partial-solutions" / "lines";
+  }
+  if (job.solutions.is_in_job_directory) {
+    std::swap(stem_, other_stem_);
+  }
   for (std::uint32_t run_number = 1; run_number <= job.run_number; ++run_number) {
     run_ids_.push_back(
         fmt::format("{:x}-{}", job.start_unix_time_ns ^ job.get_run_nonce(run_number), run_number));
   }
 }
 
+fs::path SolutionParts::get_marker_path() const {
+  const std::string& run_id = run_ids_.at(0);
+  return fmt::format("{}.part-{}.marker", final_path_.native(), run_id.substr(0, run_id.find('-')));
+}
+
+std::vector<SolutionParts> SolutionParts::list_locations() const {
+  std::vector<SolutionParts> locations{*this};
+  if (!other_stem_.empty()) {
+    SolutionParts& other = locations.emplace_back(*this);
+    std::swap(other.stem_, other.other_stem_);
+  }
+  return locations;
+}
+
+void SolutionParts::prepare_location() const {
+  if (stem_ != final_path_) {
+    create_directory_exclusively(stem_.parent_path());
+    sync_path(stem_.parent_path().parent_path());
+    const FileDescriptor marker(get_marker_path(), O_WRONLY | O_CREAT);
+    sync_path(final_path_.parent_path());
+  }
+}
+
 fs::path SolutionParts::get_part_path(std::uint32_t run_number) const {
-  return final_path_.parent_path() / (get_part_prefix(final_path_) + run_ids_.at(run_number - 1));
+  return stem_.parent_path() / (get_part_prefix(stem_) + run_ids_.at(run_number - 1));
 }
 
 fs::path SolutionParts::get_side_path(std::uint32_t run_number, std::string_view name) const {
-  return final_path_.parent_path() /
-         fmt::format("{}{}.{}", get_side_prefix(final_path_), run_ids_.at(run_number - 1), name);
+  return stem_.parent_path() /
+         fmt::format("{}{}.{}", get_side_prefix(stem_), run_ids_.at(run_number - 1), name);
 }
 
 std::vector<SolutionParts::SideFile> SolutionParts::list_side_files(std::string_view prefix) const {
   std::vector<SideFile> files;
-  for (const fs::path& path : list_siblings(final_path_, get_side_prefix(final_path_))) {
+  for (const fs::path& path : list_siblings(stem_, get_side_prefix(stem_))) {
     for (std::uint32_t run_number = first_owned_run_number_; run_number <= get_run_number(); ++run_number) {
       const std::string& name = path.native();
       if (const std::string start = get_side_path(run_number, prefix); name.starts_with(start)) {
@@ -104,9 +133,9 @@ std::vector<SolutionParts::SideFile> SolutionParts::list_side_files(std::string_
   return files;
 }
 
-bool SolutionParts::has_files(std::uint32_t first_run_number) const {
-  const std::vector<std::string> names = list_directory(final_path_.parent_path());
-  for (std::uint32_t run_number = first_run_number; run_number <= get_run_number(); ++run_number) {
+bool SolutionParts::has_files() const {
+  const std::vector<std::string> names = list_directory(stem_.parent_path());
+  for (std::uint32_t run_number = 1; run_number <= get_run_number(); ++run_number) {
     const std::string part_name = get_part_path(run_number).filename();
     const std::string side_prefix = get_side_path(run_number, "").filename();
     if (std::ranges::any_of(names, [&](const std::string& name) {
@@ -119,12 +148,12 @@ bool SolutionParts::has_files(std::uint32_t first_run_number) const {
 }
 
 std::vector<fs::path> SolutionParts::list_all_parts() const {
-  return list_siblings(final_path_, get_part_prefix(final_path_));
+  return list_siblings(stem_, get_part_prefix(stem_));
 }
 
 std::vector<SolutionParts::SideFile> SolutionParts::list_all_side_files(std::string_view prefix) const {
   std::vector<SideFile> files;
-  for (const fs::path& path : list_siblings(final_path_, get_side_prefix(final_path_))) {
+  for (const fs::path& path : list_siblings(stem_, get_side_prefix(stem_))) {
     if (const std::string name = path.extension().string().erase(0, 1); name.starts_with(prefix)) {
       SideFile& file = files.emplace_back(SideFile{.path = path});
       std::from_chars(name.data() + prefix.size(), name.data() + name.size(), file.number);
@@ -139,12 +168,12 @@ std::vector<SolutionParts::SideFile> SolutionParts::list_all_side_files(std::str
 }
 
 void SolutionParts::remove_files(std::uint32_t end_run_number) const {
-  for (std::uint32_t run_number = first_local_run_number_; run_number < end_run_number; ++run_number) {
+  for (std::uint32_t run_number = first_owned_run_number_; run_number < end_run_number; ++run_number) {
     ::unlink(get_part_path(run_number).c_str());
   }
   try {
     for (const SideFile& file : list_side_files("")) {
-      if (file.run_number >= first_local_run_number_ && file.run_number < end_run_number) {
+      if (file.run_number < end_run_number) {
         ::unlink(file.path.c_str());
       }
     }

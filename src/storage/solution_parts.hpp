@@ -1,8 +1,11 @@
 // The partial solution files of a job's runs, and the files beside them that fence their writers (R26).
 //
-//   FILE.part-ID-N                   the lines of run N; ID is unique to the run
-//   .FILE.run-ID-N.writer-END-NONCE  a process of run N may still change the bytes below offset END
-//   .FILE.run-ID-N.NAME              an intermediate file of solution_takeover.hpp
+//   STEM.part-ID-N                   the lines of run N; ID is unique to the run
+//   .STEM.run-ID-N.writer-END-NONCE  a process of run N may still change the bytes below offset END
+//   .STEM.run-ID-N.NAME              an intermediate file of solution_takeover.hpp
+//   FILE.part-ID.marker              empty; identifies the output directory if STEM is not FILE
+//
+// STEM is `partial-solutions/lines` in the job directory, or else FILE (journal/solution-location.md).
 #pragma once
 
 #include <fcntl.h>
@@ -35,33 +38,39 @@ class SolutionParts {
 
   [[nodiscard]] const std::filesystem::path& get_final_path() const { return final_path_; }
   [[nodiscard]] std::uint32_t get_run_number() const { return run_ids_.size(); }
-  /// The files of earlier runs belong to the job directory from which this one was copied.
+  /// See SolutionLocation.
   [[nodiscard]] std::uint32_t get_first_owned_run_number() const { return first_owned_run_number_; }
-  /// The files of earlier runs came with a transfer, and another job directory may need all their lines.
-  [[nodiscard]] std::uint32_t get_first_local_run_number() const { return first_local_run_number_; }
+  [[nodiscard]] std::filesystem::path get_marker_path() const;
   [[nodiscard]] std::filesystem::path get_part_path(std::uint32_t run_number) const;
   [[nodiscard]] std::filesystem::path get_side_path(std::uint32_t run_number, std::string_view name) const;
+
+  /// Returns these files, and then those with the other STEM, which earlier runs may have used.
+  [[nodiscard]] std::vector<SolutionParts> list_locations() const;
+
+  /// Creates the directory of the partial files and the marker, unless those files lie beside FILE.
+  void prepare_location() const;
 
   /// Returns the hidden files of the owned runs whose own name starts with `prefix`.
   [[nodiscard]] std::vector<SideFile> list_side_files(std::string_view prefix) const;
 
-  /// Returns whether a run from `first_run_number` on has a partial or an intermediate file.
-  [[nodiscard]] bool has_files(std::uint32_t first_run_number = 1) const;
+  /// Returns whether a run has a partial or an intermediate file.
+  [[nodiscard]] bool has_files() const;
 
-  /// Returns the partial files of any job with this final path.
+  /// Returns the partial files of any job with this STEM.
   [[nodiscard]] std::vector<std::filesystem::path> list_all_parts() const;
 
-  /// Returns the hidden files of any job with this final path whose own name starts with `prefix`. Their
+  /// Returns the hidden files of any job with this STEM whose own name starts with `prefix`. Their
   /// `run_number` is 0 unless they are of a run of this job.
   [[nodiscard]] std::vector<SideFile> list_all_side_files(std::string_view prefix) const;
 
-  /// Removes the files of the local runs below `end_run_number`. Ignores errors.
+  /// Removes the files of the owned runs below `end_run_number`. Ignores errors.
   void remove_files(std::uint32_t end_run_number) const;
 
  private:
   std::filesystem::path final_path_;
+  std::filesystem::path stem_;
+  std::filesystem::path other_stem_;  ///< Empty without a job directory.
   std::uint32_t first_owned_run_number_;
-  std::uint32_t first_local_run_number_;
   std::vector<std::string> run_ids_;  ///< "ID-N" of runs 1 to the current one.
 };
 

@@ -147,20 +147,22 @@ class Takeover {
     for (std::uint32_t run = std::max(saved_.run_number, parts_.get_first_owned_run_number());
          run <= run_number_; ++run) {
       const fs::path staged_path = parts_.get_side_path(run, staged_name);
-      if (const fs::path path = parts_.get_part_path(run);
-          run < run_number_ && check_owned_file(path) && may_shorten_file(path, run)) {
+      if (const fs::path path = parts_.get_part_path(run); run < run_number_ && check_owned_file(path)) {
         ::unlink(staged_path.c_str());  // Further names of that file, if its run was interrupted.
         ::unlink(parts_.get_side_path(run, target_name).c_str());
         return adopt_file(path, run);
       }
-      if (check_owned_file(staged_path) && may_shorten_file(staged_path, run)) {
+      if (check_owned_file(staged_path)) {
         return adopt_file(staged_path, run);
       }
     }
     for (const SideFile& rest : rests) {
       record_damage(rest.path);
     }
-    // The job directory from which this one was copied may have continued, or finished.
+    for (const SolutionParts& parts : parts_.list_locations()) {
+      record_damage(parts.get_part_path(saved_.run_number));
+    }
+    // The job directory that owns such a file may have continued, or finished.
     return std::ranges::any_of(list_source_paths(run_number_),
                                [this](const fs::path& path) { return copy_foreign_file(path); }) ||
            std::ranges::any_of(list_incomplete_moves(),
@@ -170,25 +172,32 @@ class Takeover {
   /// Returns the files that may have all saved lines. Only a digest identifies them in another job's file.
   [[nodiscard]] std::vector<fs::path> list_source_paths(std::uint32_t end_run_number) const {
     std::vector<fs::path> paths;
-    for (std::uint32_t run = saved_.run_number; run < end_run_number; ++run) {
-      paths.push_back(parts_.get_part_path(run));
-      paths.push_back(parts_.get_side_path(run, staged_name));
-    }
-    if (saved_.digest) {
-      std::ranges::copy(parts_.list_all_parts(), std::back_inserter(paths));
-      paths.push_back(parts_.get_final_path());
-      for (const SideFile& staged : parts_.list_all_side_files(staged_name)) {
-        if (staged.run_number == 0) {
-          paths.push_back(staged.path);
+    for (const SolutionParts& parts : parts_.list_locations()) {
+      for (std::uint32_t run = saved_.run_number; run < end_run_number; ++run) {
+        paths.push_back(parts.get_part_path(run));
+        paths.push_back(parts.get_side_path(run, staged_name));
+      }
+      if (saved_.digest) {
+        std::ranges::copy(parts.list_all_parts(), std::back_inserter(paths));
+        for (const SideFile& staged : parts.list_all_side_files(staged_name)) {
+          if (staged.run_number == 0) {
+            paths.push_back(staged.path);
+          }
         }
       }
+    }
+    if (saved_.digest) {
+      paths.push_back(parts_.get_final_path());
     }
     return paths;
   }
 
   /// Like list_source_paths, for the `rest-M` files.
   [[nodiscard]] std::vector<SideFile> list_incomplete_moves() const {
-    std::vector<SideFile> rests = parts_.list_all_side_files(rest_prefix);
+    std::vector<SideFile> rests;
+    for (const SolutionParts& parts : parts_.list_locations()) {
+      std::ranges::copy(parts.list_all_side_files(rest_prefix), std::back_inserter(rests));
+    }
     std::erase_if(
         rests, [&](const SideFile& rest) { return !saved_.digest && rest.run_number < saved_.run_number; });
     return rests;
@@ -237,17 +246,11 @@ class Takeover {
     return is_intact;
   }
 
-  /// The error message names the first owned file that a check has rejected.
+  /// The error message names the first file of this job that a check has rejected.
   void record_damage(const fs::path& path) {
     if (!damaged_file_ && rejected_digests_.contains(path)) {
       damaged_file_ = *rejected_digests_.find(path);
     }
-  }
-
-  /// R68: further lines in a transferred file may be the saved work of another job directory. One with the
-  /// same or an earlier snapshot finds its lines by their digest, under any name.
-  [[nodiscard]] bool may_shorten_file(const fs::path& path, std::uint32_t run_number) const {
-    return run_number >= parts_.get_first_local_run_number() || fs::file_size(path) <= saved_.assigned_size;
   }
 
   bool adopt_file(const fs::path& path, std::uint32_t source_run_number) {
@@ -259,11 +262,9 @@ class Takeover {
       rename_file(staged_path_, rest.path);
       complete_move(rest);
     }
-    // The runs of release 0.1 each left a copy. Intents stay, as they may concern the adopted file.
+    // A restored backup may have brought earlier files. Intents stay, as they may concern the adopted file.
     for (std::uint32_t run = parts_.get_first_owned_run_number(); run < source_run_number; ++run) {
-      if (!rejected_digests_.contains(parts_.get_part_path(run)) &&
-          (run >= parts_.get_first_local_run_number() ||
-           (!saved_.digest && source_run_number < parts_.get_first_local_run_number()))) {
+      if (!rejected_digests_.contains(parts_.get_part_path(run))) {
         ::unlink(parts_.get_part_path(run).c_str());
       }
     }
@@ -422,6 +423,7 @@ bool may_have_saved_lines(const SolutionParts& parts, const WrittenSolutions& sa
 }
 
 SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved) {
+  parts.prepare_location();
   if (!saved.ranges.empty()) {
     return Takeover(parts, saved).create_part();
   }
@@ -430,7 +432,7 @@ SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolu
   const FileDescriptor file(part_path, O_WRONLY | O_CREAT);
   // The publication needs a hard link, and must not be the first to find that there are none.
   link_unless_present(part_path, TemporaryFile(part_path).get_path());
-  sync_path(parts.get_final_path().parent_path());
+  sync_path(part_path.parent_path());
   return {};
 }
 

@@ -3,7 +3,10 @@
 import json
 import shutil
 import signal
+import subprocess
 from pathlib import Path
+
+import pytest
 
 from cluster import Cluster
 from processes import Document, Process, wait_until
@@ -13,6 +16,9 @@ LEAF_COUNT = 20_000
 # The leaves sleep for 12 s in all. A resume with many workers is short.
 SEARCH_ARGUMENTS = [LEAF_COUNT, "--sleep-us", 40_000, "--padding", 40]
 RESUME_WORKER_COUNT = 48
+# The job keeps its partial file beside FILE, as on another file system or in an earlier release.
+BESIDE_FILE_OPTIONS = ["--temporary-job-dir"]
+UNSHARE_COMMAND = ["unshare", "--map-root-user", "--mount"]
 
 
 def read_files(directory: Path) -> dict[Path, bytes]:
@@ -32,7 +38,11 @@ class Project:
         return [*SEARCH_ARGUMENTS, "--solutions", self.solution_path]
 
     def list_parts(self) -> list[Path]:
-        return sorted(self.solution_path.parent.glob("*.part-*"))
+        return [path for path in self.list_solution_files() if path.match("*.part-*[0-9]")]
+
+    def list_solution_files(self) -> list[Path]:
+        directories = [self.job_directory / "partial-solutions", self.solution_path.parent]
+        return sorted(path for directory in directories for path in directory.glob("*"))
 
     def list_snapshots(self) -> list[Path]:
         return sorted(self.job_directory.glob("run-*/snapshot-*"))
@@ -53,7 +63,7 @@ class Project:
 
     def measure_output_size(self) -> int:
         try:
-            return sum(path.stat().st_size for path in self.solution_path.parent.iterdir())
+            return sum(path.stat().st_size for path in self.list_solution_files())
         except FileNotFoundError:  # A file was renamed.
             return 0
 
@@ -77,11 +87,11 @@ class Project:
         return document
 
 
-def make_saved_project(cluster: Cluster, suspension_count: int = 2) -> Project:
-    """Each suspension is a run with one snapshot."""
+def make_saved_project(cluster: Cluster, suspension_count: int = 2, is_beside_file: bool = False) -> Project:
+    """Each suspension is a run with one snapshot. `is_beside_file` keeps the partial file in `output`."""
     project = Project(cluster, cluster.directory / "project")
     for _ in range(suspension_count):
-        project.suspend_after_progress(*project.get_arguments())
+        project.suspend_after_progress(*project.get_arguments(), *BESIDE_FILE_OPTIONS * is_beside_file)
     return project
 
 
@@ -98,3 +108,23 @@ def unpack_version_1_project(cluster: Cluster) -> Project:
     project = Project(cluster, cluster.directory / "project")
     project.run_tool("restart", "--accept-build").assert_exit_code(0)
     return project
+
+
+def resume_on_small_file_system(cluster: Cluster, *options: object) -> Process:
+    """Move a killed job to 1.4 MB of space. Its complete file has 1 MB, and the partial one over 0.5 MB."""
+    if subprocess.run([*UNSHARE_COMMAND, "mount", "-t", "tmpfs", "tmpfs", cluster.directory]).returncode != 0:
+        pytest.skip("a small file system needs a user and a mount namespace")
+    project = Project(cluster, cluster.directory / "project")
+    project.solution_path.parent.mkdir(parents=True)
+    cluster.program, cluster.job_directory = PROGRAM, project.job_directory
+    arguments = ["--checkpoint-interval-ms", 20, *project.get_arguments(), *options]
+    node = cluster.start_node(*arguments, worker_count=1)
+    wait_until(lambda: project.measure_output_size() > 10_000, "solutions")
+    cluster.take_snapshot()
+    wait_until(lambda: project.measure_output_size() > 500_000, "half of the solutions")
+    cluster.kill_nodes([node])
+    (cluster.directory / "target").mkdir()
+    script = 'mount -t tmpfs -o "size=$0" tmpfs target && mv project target && exec "$@"'
+    cluster.command_prefix = [*UNSHARE_COMMAND, "sh", "-c", script, "1400k"]
+    resume_options = ["--workers", RESUME_WORKER_COUNT, "--job-dir", "target/project/job"]
+    return cluster.run_process(PROGRAM, "run", *resume_options)

@@ -132,7 +132,33 @@ def test_sample_completes_its_solution_file(cluster, version):
     unpack_archive(cluster, f"version-{version}-solutions.tar.gz")
     project = Project(cluster, cluster.directory / "project")
     project.run_tool("restart", "--accept-build").assert_exit_code(0)
-    project.assert_resumed(*project.get_arguments())
+    (part_path,) = project.list_parts()
+    contents = part_path.read_bytes()
+    project.suspend_after_progress()
+    assert part_path.read_bytes() == contents
+    part_path.unlink()  # The lines are now in the job directory.
+    project.assert_resumed()
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_unmoved_sample_continues_in_its_partial_file(cluster, version):
+    unpack_archive(cluster, f"version-{version}-solutions.tar.gz")
+    project = Project(cluster, cluster.directory / "project")
+    description_path = project.job_directory / "job.json"
+    description = json.loads(description_path.read_text())
+    del description["checksum"]
+    description["solutions"].update(
+        path=str(project.solution_path),
+        job_directory=str(project.job_directory),
+        job_directory_inode=project.job_directory.stat().st_ino,
+    )
+    description_path.write_text(json.dumps(description))
+    inode_number = project.list_parts()[0].stat().st_ino
+    project.run_tool("restart", "--accept-build").assert_exit_code(0)
+    project.assert_resumed()
+    assert project.list_solution_files() == [project.solution_path]
+    # The killed writer of version 4 has left an intent, so its lines are moved to a new file.
+    assert (project.solution_path.stat().st_ino == inode_number) == (version == 3)
 
 
 UPGRADE_PROGRAM = "lifeline-upgrade-search"

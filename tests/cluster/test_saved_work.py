@@ -183,7 +183,10 @@ def test_backups_inside_the_directory_are_not_taken_for_the_job(project):
 
 @pytest.mark.parametrize("is_copy_first", [True, False])
 @pytest.mark.parametrize("copies_output", [True, False])
-def test_copy_and_original_both_finish(cluster, project, copies_output, is_copy_first):
+@pytest.mark.parametrize("is_beside_file", [False, True])
+def test_copy_and_original_both_finish(cluster, copies_output, is_copy_first, is_beside_file):
+    project = make_saved_project(cluster, 2, is_beside_file)
+    old_names = {path.name for path in project.solution_path.parent.iterdir() if is_beside_file}
     if copies_output:
         copy = Project(cluster, shutil.copytree(project.directory, cluster.directory / "copy"))
     else:
@@ -194,7 +197,8 @@ def test_copy_and_original_both_finish(cluster, project, copies_output, is_copy_
     for job in jobs:
         job.assert_resumed()
     for job in jobs:
-        assert list(job.solution_path.parent.iterdir()) == [job.solution_path]
+        kept_names = old_names if job is copy and copies_output else set()
+        assert {path.name for path in job.list_solution_files()} == {job.solution_path.name, *kept_names}
         job.assert_exact_answer(job.resume_job())
 
 
@@ -209,8 +213,10 @@ def test_moved_project_resumes_and_is_verified(cluster, project, gives_arguments
     archived.assert_exact_answer(archived.resume_job(*(archived.get_arguments() if gives_arguments else [])))
 
 
-def test_solution_path_changes_only_with_the_partial_file(project):
-    (part_path,) = project.list_parts()
+@pytest.mark.parametrize("is_beside_file", [False, True])
+def test_solution_path_changes_only_with_the_partial_file_or_the_marker(cluster, is_beside_file):
+    project = make_saved_project(cluster, 2, is_beside_file)
+    (part_path,) = project.solution_path.parent.iterdir()
     project.solution_path = project.solution_path.with_name("other.jsonl")
     process = project.resume_job(*project.get_arguments())
     process.assert_exit_code(1)
@@ -255,10 +261,10 @@ def test_partial_file_is_the_only_copy_through_suspensions_and_kills(cluster):
     project.run_tool("snapshot").assert_exit_code(0)
     node.send_signal(signal.SIGKILL)
     project.suspend_after_progress()
-    (part_path,) = project.solution_path.parent.iterdir()
-    assert part_path.name.endswith("-4")
+    part_path, marker_path = project.list_solution_files()
+    assert part_path.name.endswith("-4") and marker_path.stat().st_size == 0
     project.assert_resumed()
-    assert list(project.solution_path.parent.iterdir()) == [project.solution_path]
+    assert project.list_solution_files() == [project.solution_path]
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
@@ -273,5 +279,7 @@ def test_job_that_release_0_1_suspended_resumes_at_another_path(cluster, is_dama
         assert f"{part_path} was changed" in project.resume_job(*project.get_arguments()).read_stderr()
     else:
         project.suspend_after_progress(*project.get_arguments())
+        for part_path in project.solution_path.parent.glob("*.part-*[0-9]"):
+            part_path.unlink()
         assert len(project.list_parts()) == 1
         project.assert_resumed()

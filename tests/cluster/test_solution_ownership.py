@@ -4,22 +4,70 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY, wait_until
 from saved_job import (
+    BESIDE_FILE_OPTIONS,
     PROGRAM,
     Project,
     make_saved_project,
     read_files,
+    resume_on_small_file_system,
     transfer_project,
     unpack_version_1_project,
 )
 
+FORBIDDEN_STAT_EXIT_CODE = 99
+VERSION_1_ORIGINAL_DIRECTORY = "/tmp/lifeline-sample"  # The problem in the sample's archive has this path.
 
-def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):
-    project = make_saved_project(cluster, 1)
+for_both_locations = pytest.mark.parametrize("is_beside_file", [False, True])
+
+
+def test_job_directory_alone_holds_the_saved_solutions(cluster):
+    project = make_saved_project(cluster)
+    assert list(read_files(project.solution_path.parent).values()) == [b""]
+    project.job_directory = shutil.move(project.job_directory, cluster.directory / "archive")
+    shutil.rmtree(project.solution_path.parent)
+    project.solution_path = cluster.directory / "leaves.jsonl"
+    project.assert_resumed(*project.get_arguments())
+    assert not project.list_parts()
+
+
+def test_killed_job_resumes_on_a_file_system_with_space_for_one_solution_file(cluster):
+    process = resume_on_small_file_system(cluster)
+    process.assert_exit_code(0)
+    assert "from snapshot" in process.read_stderr()
+
+
+def test_unmoved_job_continues_in_its_file_beside_the_output(cluster):
+    project = make_saved_project(cluster, is_beside_file=True)
+    (part_path,) = project.solution_path.parent.iterdir()
+    inode_number = part_path.stat().st_ino
+    project.assert_resumed()
+    assert project.list_solution_files() == [project.solution_path]
+    assert project.solution_path.stat().st_ino == inode_number
+
+
+def test_job_directory_moves_to_another_file_system_and_back(cluster):
+    project = make_saved_project(cluster)
+    original_path = project.job_directory
+    if os.stat("/dev/shm").st_dev == original_path.stat().st_dev:
+        pytest.skip("/dev/shm is no other file system")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        project.job_directory = shutil.move(original_path, Path(directory) / "job")
+        for _ in range(2):
+            project.suspend_after_progress()
+        assert len(list(project.solution_path.parent.glob("*.part-*-4"))) == 1
+        project.job_directory = shutil.move(project.job_directory, original_path)
+    project.assert_resumed()
+
+
+@for_both_locations
+def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster, is_beside_file):
+    project = make_saved_project(cluster, 1, is_beside_file)
     other = Project(cluster, cluster.directory / "other")
     other.suspend_after_progress(*other.get_arguments())
     other_files = read_files(other.solution_path.parent)
@@ -29,8 +77,9 @@ def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):
 
 
 @pytest.mark.parametrize("is_backup_older", [True, False])
-def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_older):
-    source = make_saved_project(cluster, 1)
+@for_both_locations
+def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_older, is_beside_file):
+    source = make_saved_project(cluster, 1, is_beside_file)
     shutil.copytree(source.job_directory, source.directory / "backup")
     project = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
     shutil.rmtree(source.directory)
@@ -42,13 +91,19 @@ def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_old
     backup.job_directory = project.directory / "backup"
     backup.suspend_after_progress()
     backup.assert_resumed()
-    assert not is_backup_older or part_path.read_bytes() == contents
+    assert part_path.read_bytes() == contents
     project.assert_resumed()
 
 
-def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original(cluster):
-    project = transfer_project(make_saved_project(cluster, 2))
-    (part_path,) = project.list_parts()
+@pytest.mark.parametrize("original_kind", ["transferred", "renamed", "beside_file", "version_1"])
+def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original(cluster, original_kind):
+    if original_kind == "version_1":
+        project = unpack_version_1_project(cluster)
+    else:
+        project = transfer_project(make_saved_project(cluster, 2, original_kind == "beside_file"))
+    if original_kind != "transferred":
+        project.job_directory = project.job_directory.rename(project.directory / "renamed-job")
+    part_path = max(project.list_parts(), key=lambda path: path.name[-1])
     contents = part_path.read_bytes()
     copy = Project(cluster, project.directory)
     copy.job_directory = shutil.copytree(project.job_directory, project.directory / "copy")
@@ -58,12 +113,21 @@ def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_orig
     project.assert_resumed()
 
 
-def test_complete_copy_resumes_without_an_access_to_the_original(cluster):
+@pytest.mark.parametrize("copy_kind", ["complete", "beside_file", "without_partial_file"])
+def test_copy_needs_no_access_to_the_original(cluster, copy_kind):
+    """A stat() in the original's directory ends the process, where a stalled file system would block it."""
     cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libforbidden-stat.so'}"]
-    original = make_saved_project(cluster, 1)
+    original = make_saved_project(cluster, 2, copy_kind == "beside_file")
     copy = Project(cluster, shutil.copytree(original.directory, cluster.directory / "copy"))
     cluster.command_prefix.append(f"FORBIDDEN_PATH={original.directory}")
-    original.resume_job().assert_exit_code(99)
+    original.resume_job().assert_exit_code(FORBIDDEN_STAT_EXIT_CODE)
+    if copy_kind == "without_partial_file":
+        (part_path,) = copy.list_parts()
+        transit_path = part_path.rename(cluster.directory / "transit")
+        process = copy.resume_job()
+        process.assert_exit_code(1)
+        assert f"{part_path} is missing" in process.read_stderr()
+        transit_path.rename(part_path)
     copy.assert_resumed()
 
 
@@ -114,10 +178,9 @@ def interrupt_takeover(cluster, project):
     ]
     node = cluster.start_node("--job-dir", project.job_directory, program=PROGRAM)
     cluster.command_prefix = command_prefix
-    output_directory = project.solution_path.parent
-    (target_path,) = wait_until(lambda: list(output_directory.glob(".*.target")), "the start of the move")
+    (target_path,) = wait_until(lambda: list(part_path.parent.glob(".*.target")), "the start of the move")
     cluster.kill_nodes([node])
-    (rest_path,) = output_directory.glob(".*.rest-*")
+    (rest_path,) = part_path.parent.glob(".*.rest-*")
     return [target_path, rest_path]
 
 
@@ -163,7 +226,8 @@ def test_backup_resumes_over_a_finished_job_that_has_lost_its_solution_file(clus
 
 @pytest.mark.parametrize("source_state", ["empty", "write intent", "deleted"])
 def test_start_before_the_arrival_of_the_partial_file_can_be_repeated(cluster, source_state):
-    source = make_saved_project(cluster, 2)  # The first snapshot may precede the receipt of the first write.
+    # The first snapshot may precede the receipt of the first write.
+    source = make_saved_project(cluster, 2, is_beside_file=True)
     (source_part_path,) = source.list_parts()
     transit_path = source_part_path.rename(cluster.directory / source_part_path.name)
     project = Project(cluster, cluster.directory / "target")
@@ -179,7 +243,7 @@ def test_start_before_the_arrival_of_the_partial_file_can_be_repeated(cluster, s
     transit_path.rename(part_path)
     project.assert_resumed()
     assert f"{part_path} is missing" in process.read_stderr()
-    assert not project.list_parts()
+    assert project.list_parts() == [part_path]
 
 
 def test_moved_job_without_its_partial_file_restarts_from_the_root_tasks(cluster):
@@ -192,7 +256,10 @@ def test_moved_job_without_its_partial_file_restarts_from_the_root_tasks(cluster
 
 
 def test_job_of_release_0_1_finds_the_partial_file_that_was_copied_with_it(cluster):
-    unpack_version_1_project(cluster).assert_resumed()
+    project = unpack_version_1_project(cluster)
+    preload = f"LD_PRELOAD={BIN_DIRECTORY / 'libforbidden-stat.so'}"
+    cluster.command_prefix = ["env", preload, f"FORBIDDEN_PATH={VERSION_1_ORIGINAL_DIRECTORY}"]
+    project.assert_resumed()
 
 
 def test_copy_of_an_upgraded_job_without_a_new_snapshot_finds_its_lines(cluster):
@@ -241,18 +308,19 @@ def test_moved_job_keeps_a_file_name_that_is_not_utf8(cluster, has_recorded_byte
     name = os.fsdecode(b"l\xf6sungen.jsonl")
     project = Project(cluster, cluster.directory / "project")
     project.solution_path = project.solution_path.with_name(name)
-    project.suspend_after_progress(*project.get_arguments())
+    project.suspend_after_progress(*project.get_arguments(), *BESIDE_FILE_OPTIONS * (not has_recorded_bytes))
     if not has_recorded_bytes:
         remove_path_bytes(project)
     project = Project(cluster, project.directory.rename(cluster.directory / "moved"))
     project.solution_path = project.solution_path.with_name(name)
     project.assert_resumed()
     project.assert_exact_answer(project.resume_job())
-    assert os.listdir(project.solution_path.parent) == [name]
+    assert set(project.list_solution_files()) - set(project.list_parts()) == {project.solution_path}
 
 
-def test_copy_without_its_description_does_not_write_to_the_original_path(cluster):
-    original = make_saved_project(cluster, 1)
+@for_both_locations
+def test_copy_without_its_description_does_not_write_to_the_original_path(cluster, is_beside_file):
+    original = make_saved_project(cluster, 1, is_beside_file)
     original_files = read_files(original.directory)
     copy = Project(cluster, shutil.copytree(original.directory, cluster.directory / "copy"))
     (copy.job_directory / "job.json").unlink()
@@ -311,7 +379,7 @@ def test_job_keeps_the_replacement_character_that_an_earlier_build_put_into_its_
     name, replaced_name = os.fsdecode(b"l\xf6sungen.jsonl"), "l\ufffdsungen.jsonl"
     project = Project(cluster, cluster.directory / "project")
     project.solution_path = project.solution_path.with_name(name)
-    project.suspend_after_progress(*project.get_arguments())
+    project.suspend_after_progress(*project.get_arguments(), *BESIDE_FILE_OPTIONS)
     remove_path_bytes(project)
     (part_path,) = project.list_parts()
     part_path.rename(part_path.with_name(part_path.name.replace(name, replaced_name)))

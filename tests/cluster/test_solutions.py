@@ -33,11 +33,16 @@ def read_leaves(solution_path):
 
 def assert_each_leaf_once(solution_path, leaf_count=LEAF_COUNT):
     assert sorted(read_leaves(solution_path)) == list(range(leaf_count))
-    wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "no partial file")
+    wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "no marker")
+    assert not list_parts(solution_path)
+
+
+def list_parts(solution_path, run_number="*"):
+    return list(solution_path.parents[1].glob(f"*/partial-solutions/*.part-*-{run_number}"))
 
 
 def get_part_size(solution_path, run_number=1):
-    return sum(path.stat().st_size for path in solution_path.parent.glob(f"*.part-*-{run_number}"))
+    return sum(path.stat().st_size for path in list_parts(solution_path, run_number))
 
 
 def wait_for_growth(solution_path, run_number=1):
@@ -192,7 +197,8 @@ def test_workers_wait_for_a_slow_file_and_the_result_says_so(cluster, solution_p
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_file_that_is_too_slow_to_read_is_checked_after_the_result(cluster, solution_path, is_damaged):
     """Reading the 4 MB takes 4 s. The undamaged file is a node's, and the damaged one a launcher's."""
-    slow_down_files(cluster, solution_path.name, 1e6)
+    solution_path = solution_path.with_name("lines.jsonl")
+    slow_down_files(cluster, "/lines.", 1e6)
     arguments = ["--json", 4000, "--padding", 1000, "--solutions", solution_path]
     process = cluster.start_launcher(*arguments) if is_damaged else cluster.start_node(*arguments)
     wait_until(cluster.has_ended, "the result")
@@ -211,12 +217,27 @@ def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directo
     (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 30, 2))
     wait_for_growth(solution_path)
     if removes_directory:
-        shutil.rmtree(solution_path.parent)
+        shutil.rmtree(list_parts(solution_path)[0].parent)
     else:
-        next(solution_path.parent.glob("*.part-*")).unlink()
+        list_parts(solution_path)[0].unlink()
     node.assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("--solutions: ")
     assert not solution_path.exists()
+
+
+def test_lost_output_directory_fails_the_job_and_loses_no_saved_line(cluster, solution_path):
+    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 4, 2))
+    wait_for_growth(solution_path)
+    cluster.take_snapshot()
+    shutil.rmtree(solution_path.parent)
+    node.assert_exit_code(1)
+    assert f"{solution_path.parent} was deleted" in node.read_stderr()
+    solution_path.parent.mkdir()
+    cluster.run_tool("restart").assert_exit_code(0)
+    node = cluster.start_node(worker_count=16)
+    node.assert_exit_code(0)
+    assert "from snapshot" in node.read_stderr()
+    assert_each_leaf_once(solution_path)
 
 
 @pytest.mark.parametrize("has_shared_directory", [True, False])
@@ -229,7 +250,7 @@ def test_partial_file_damaged_after_the_last_write_fails_every_node(
     seed_arguments = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
     private_arguments = ["--job-dir", cluster.directory / "private", *seed_arguments]
     cluster.start_busy_nodes(1, *([] if has_shared_directory else private_arguments))
-    (part_path,) = wait_until(lambda: list(solution_path.parent.glob("*.part-*")), "the partial file")
+    (part_path,) = wait_until(lambda: list_parts(solution_path), "the partial file")
     if damage == "deleted":
         part_path.unlink()
     else:

@@ -228,20 +228,30 @@ TEST(SolutionFile, CopyOfTheJobAndTheOriginalFinishInAnyOrder) {
   }
 }
 
-TEST(SolutionFile, R68TransferredFileWithFurtherLinesIsNeitherShortenedNorDeleted) {
-  for (const bool has_saved_lines : {true, false}) {
-    const SavedJob job;
-    const Bytes contents = read_file(job.get_part_path(1));
-    JobDefinition definition = job.make_job(2);
-    definition.solutions.first_local_run_number = 2;
-    if (has_saved_lines) {
-      const Bytes expected = job.finish_run(definition);
-      EXPECT_EQ(read_file(job.get_path()), expected);
-    } else {
-      SolutionFile(definition).open_file({});
+/// The job directory is on another file system if /dev/shm is one, so that the publication copies the file.
+TEST(SolutionFile, RunInTheJobDirectoryCopiesTheLinesAndLeavesTheFileBesideTheOutput) {
+  for (const fs::path& parent : {fs::temp_directory_path(), fs::path("/dev/shm")}) {
+    for (const bool has_saved_lines : {true, false}) {
+      const SavedJob job;
+      const Bytes contents = read_file(job.get_part_path(1));
+      JobDefinition definition = job.make_job(2, 2);
+      definition.solutions.job_directory = parent / job.get_path().parent_path().filename() += "-job";
+      definition.solutions.is_in_job_directory = true;
+      fs::create_directory(definition.solutions.job_directory);
+      if (has_saved_lines) {
+        const Bytes expected = job.finish_run(definition);
+        EXPECT_EQ(read_file(job.get_path()), expected);
+      } else {
+        SolutionFile(definition).open_file({});
+      }
+      EXPECT_THAT(SolutionParts(definition).list_all_parts(),
+                  testing::ElementsAre(testing::Property(
+                      &fs::path::native, testing::StartsWith(definition.solutions.job_directory))));
+      SolutionFile(definition).remove_parts();
+      EXPECT_EQ(job.list_names().size(), has_saved_lines ? 2 : 1);
+      EXPECT_EQ(read_file(job.get_part_path(1)), contents);
+      fs::remove_all(definition.solutions.job_directory);
     }
-    SolutionFile(definition).remove_parts();
-    EXPECT_EQ(read_file(job.get_part_path(1)), contents);
   }
 }
 
