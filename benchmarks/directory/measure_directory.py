@@ -135,7 +135,7 @@ def report_path_calls(options: argparse.Namespace) -> None:
 
 def measure_disk_space(directory: Path) -> int:
     sizes = {}
-    for path in directory.iterdir():
+    for path in directory.glob("*"):
         with contextlib.suppress(FileNotFoundError):
             status = path.stat()
             sizes[status.st_ino] = status.st_blocks * 512
@@ -149,14 +149,15 @@ def report_disk_space(options: argparse.Namespace) -> None:
         output_directory = job.directory / "output"
         output_directory.mkdir()
         path = output_directory / "leaves.jsonl"
+        part_directory = job.job_directory / "partial-solutions"
         arguments = [str(options.line_count), "--solutions", str(path), "--recovery-timeout-s", "1"]
         peak_size = resume_count = 0
         while not (job.job_directory / "result.json").exists():
             first_index = len(job.nodes)
             nodes = [job.start_node(*arguments, "--snapshot-interval-s", "0.5") for _ in range(3)]
-            stop_size = measure_disk_space(output_directory) + options.line_count * 2
+            stop_size = measure_disk_space(part_directory) + options.line_count * 2
             while any(node.poll() is None for node in nodes):
-                peak_size = max(peak_size, size := measure_disk_space(output_directory))
+                peak_size = max(peak_size, size := measure_disk_space(part_directory))
                 has_snapshot = any(
                     job.read_event_times(first_index + index, "snapshot_saved") for index in range(3)
                 )
@@ -167,9 +168,7 @@ def report_disk_space(options: argparse.Namespace) -> None:
                     for node in nodes if signal_number != signal.SIGSTOP else []:
                         node.wait()
                     resume_count += 1
-                    print(
-                        f"{signal_number.name} at {size} bytes; files: {sorted(os.listdir(output_directory))}"
-                    )
+                    print(f"{signal_number.name} at {size} bytes; {sorted(os.listdir(part_directory))}")
                     break
                 time.sleep(0.002)
         for node in job.nodes:  # The paused runs write late.

@@ -118,7 +118,7 @@ def inject_fault(cluster: Cluster, nodes: list[Process], fault: str, generator: 
 def measure_faults(cluster: Cluster, path: Path, options: argparse.Namespace) -> None:
     """Inject a fault about a second after each recovery, and replace the nodes that it ends."""
     generator = random.Random(options.seed)
-    monitor = DiskMonitor(path.parent)
+    monitor = DiskMonitor(cluster.job_directory / "partial-solutions")
     monitor.start()
     arguments = [options.lines, options.steps, "--solutions", path, "--snapshot-interval-s", 1]
     nodes: list[Process] = []
