@@ -21,8 +21,12 @@ documented way to change the path.
 **Deleted with it:** the second run number, the output directory's inode number, both probes of the original, and the files `solution-size-K`. Those told that a backup had replaced the
 partial file; the checksum of the saved lines, which the founder reads for an unlisted snapshot, tells the same.
 
-**Costs.** A moved job whose file lay beside `FILE` now always needs space for a copy, and leaves the old file. Before, it could rename that file if it had no lines beyond the snapshot. A job directory on the file system of
-`FILE` must be reachable by all nodes under one path, and must not be moved while the job runs. A node that has the two directories on separate mounts, unlike the founder, publishes by a copy.
+**Costs.** A moved job whose file lay beside `FILE` now always needs space for a copy, and leaves the old file. Before, it could rename that file if it had no lines beyond the snapshot. A job directory with the partial file
+must not be moved while the job runs. A node that has the two directories on separate mounts, unlike the founder, publishes by a copy.
+
+**Found by a model that tested the first version.** A `--seed` member that shared only the output directory failed the job, although one file system held both directories on the founder.
+No founder can see that coming, so a given token, which such jobs have, keeps the file beside `FILE`. A node with the job directory under another path failed it too, and now uses its own path.
+`FILE` got the group of the job directory; `partial-solutions` is now created beside `FILE`, and renamed.
 
 **Wrong guess.** I expected all three known issues to end. One did. The lack of space remains for a file beside `FILE`. A block-level clone still looks at its original's path, and the cause is the job id
 (`is_original_directory`), not the solution file.

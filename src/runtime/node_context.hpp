@@ -70,7 +70,8 @@ class NodeContext final : public NodeHost {
   std::shared_ptr<ProcessProgram> process_program_;  ///< Null if the search is thread-safe.
   std::shared_ptr<Program> program_;
   NodeLog log_;
-  DiskSolutionStore solution_store_{*program_};
+  DiskSolutionStore solution_store_{*program_,
+                                    get_settings().has_shared_directory() ? get_directory().get_path() : ""};
   TimelineRecorder timeline_recorder_{get_directory(), get_settings().has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;

@@ -317,7 +317,7 @@ class NodeProcess {
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
     const std::optional<SolutionRecord> solutions =
         locate_solutions(directory_, description, host_.get_solution_path(job.problem.get_view()),
-                         settings_.solution_path, job.run_number);
+                         settings_.solution_path, job.run_number, settings_.token.has_value());
     if (solutions && !point.snapshots.empty()) {
       check_solution_transfer(directory_, description, *solutions, point.snapshots.front(), job.run_number);
     }
@@ -573,7 +573,7 @@ class NodeProcess {
     }
     complete_writer_role(true, stored_result);
     if (stored_result.solutions) {
-      SolutionFile(job).remove_parts();
+      SolutionFile(job, settings_.has_shared_directory() ? directory_.get_path() : "").remove_parts();
     }
     const ExitCode exit_code = report_result(stored_result);
     if (!settings_.is_quiet) {  // Otherwise the launcher does that.

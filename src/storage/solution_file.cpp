@@ -43,7 +43,17 @@ bool replace_with_link_or_copy(const std::filesystem::path& path, const std::fil
   return true;
 }
 
+SolutionParts locate_parts(JobDefinition job, const std::filesystem::path& job_directory) {
+  if (!job_directory.empty()) {
+    job.solutions.job_directory = job_directory;
+  }
+  return SolutionParts(job);
+}
+
 }  // namespace
+
+SolutionFile::SolutionFile(JobDefinition job, const std::filesystem::path& job_directory)
+    : parts_(locate_parts(std::move(job), job_directory)) {}
 
 SolutionDigest SolutionFile::open_file(const WrittenSolutions& written) const {
   if (written.run_number != parts_.get_run_number()) {
@@ -114,15 +124,16 @@ void DiskSolutionStore::start_publication(const JobDefinition& job, const Soluti
 
 void DiskSolutionStore::start_operation(const JobDefinition& job, Operation operation) {
   is_busy_ = true;
-  disk_thread_.post_operation([this, file = SolutionFile(job), operation = std::move(operation)] {
-    try {
-      completion_ = {.digest = operation(file)};
-    } catch (const std::exception& error) {
-      completion_ = {.error = fmt::format("--solutions: {}", error.what())};
-    }
-    is_busy_ = false;
-    send_notification();
-  });
+  disk_thread_.post_operation(
+      [this, file = SolutionFile(job, job_directory_), operation = std::move(operation)] {
+        try {
+          completion_ = {.digest = operation(file)};
+        } catch (const std::exception& error) {
+          completion_ = {.error = fmt::format("--solutions: {}", error.what())};
+        }
+        is_busy_ = false;
+        send_notification();
+      });
 }
 
 }  // namespace lifeline::detail

@@ -14,7 +14,8 @@ namespace lifeline::detail {
 /// The solution file as one run sees it. Every function may block, and throws std::runtime_error if it fails.
 class SolutionFile {
  public:
-  explicit SolutionFile(const JobDefinition& job) : parts_(job) {}
+  /// A `job_directory` replaces that of `job`.
+  explicit SolutionFile(JobDefinition job, const std::filesystem::path& job_directory = {});
 
   // These are the operations of SolutionStore, and return its Completion::digest. Each can be repeated, also
   // concurrently by several machines.
@@ -35,7 +36,10 @@ class SolutionFile {
 /// Writes on its own thread. It must live until the process exits.
 class DiskSolutionStore final : public SolutionStore {
  public:
-  explicit DiskSolutionStore(const Program& program) : program_(&program) {}
+  /// `job_directory` is this node's path of that directory, which may differ from the founder's. It is empty
+  /// with --seed.
+  DiskSolutionStore(const Program& program, std::filesystem::path job_directory)
+      : program_(&program), job_directory_(std::move(job_directory)) {}
 
   [[nodiscard]] bool is_enabled() const override { return !program_->get_solution_path().empty(); }
   void start_opening(const JobDefinition& job, WrittenSolutions written) override;
@@ -50,6 +54,7 @@ class DiskSolutionStore final : public SolutionStore {
   void start_operation(const JobDefinition& job, Operation operation);
 
   const Program* program_;
+  std::filesystem::path job_directory_;
   std::atomic<bool> is_busy_ = false;  ///< Passes `completion_` between the threads.
   Completion completion_;
   BackgroundThread disk_thread_;

@@ -97,11 +97,21 @@ class EarlierRuns {
   JobDefinition job_;
 };
 
-bool can_link_between(const fs::path& source_directory, const fs::path& path) {
+/// Returns false if a file in the job directory cannot be linked to the solution file.
+bool create_part_directory(const SolutionLocation& location) {
+  const fs::path part_directory = get_part_directory(location.job_directory);
   try {
-    const TemporaryFile source(source_directory / "link-test");
+    const TemporaryFile source(part_directory);
     source.write_contents("", {});
-    return source.link_to(TemporaryFile(path).get_path());
+    const TemporaryFile target(location.path);
+    link_unless_present(source.get_path(), target.get_path());
+    if (!has_shared_file(part_directory)) {
+      // Its files then inherit the group, the default ACL and the striping of the output directory.
+      remove_files(target.get_path());
+      create_directory_exclusively(target.get_path());
+      rename_file(target.get_path(), part_directory);
+    }
+    return true;
   } catch (const std::system_error&) {
     return false;  // The opening of the partial file reports any other cause.
   }
@@ -166,7 +176,8 @@ fs::path find_solution_path(const JobDirectory& directory, const JobDescription&
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                                const JobDescription& description,
                                                const std::string& original_path,
-                                               const std::string& requested_path, std::uint32_t run_number) {
+                                               const std::string& requested_path, std::uint32_t run_number,
+                                               bool expects_seed_members) {
   if (original_path.empty()) {
     return std::nullopt;
   }
@@ -183,7 +194,7 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                      previous.location.job_directory == location.job_directory &&
                                      previous.job_directory_inode == record.job_directory_inode;
   location.is_in_job_directory = !owns_file_beside_path && !directory.is_temporary() &&
-                                 can_link_between(location.job_directory, location.path);
+                                 !expects_seed_members && create_part_directory(location);
   if (owns_file_beside_path || (location.is_in_job_directory && previous.location.is_in_job_directory)) {
     location.first_owned_run_number = std::min(previous.location.first_owned_run_number, run_number);
   }

@@ -24,11 +24,12 @@ std::filesystem::path find_solution_path(const JobDirectory& directory, const Jo
                                          std::uint32_t run_number);
 
 /// For the founder: like find_solution_path, and chooses the directory of the partial file. Returns nothing
-/// if `original_path` is empty.
+/// if `original_path` is empty. A member with --seed may reach the solution file, but not the job directory.
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                                const JobDescription& description,
                                                const std::string& original_path,
-                                               const std::string& requested_path, std::uint32_t run_number);
+                                               const std::string& requested_path, std::uint32_t run_number,
+                                               bool expects_seed_members);
 
 /// Throws UnreadableJobError if the job directory was moved since `description` was written, and no file at
 /// the path of `record`, from locate_solutions, has the lines of the snapshot. If run `run_number` stored

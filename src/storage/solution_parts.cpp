@@ -76,7 +76,7 @@ SolutionParts::SolutionParts(const JobDefinition& job)
       stem_(job.solutions.path),
       first_owned_run_number_(job.solutions.first_owned_run_number) {
   if (!job.solutions.job_directory.empty()) {
-    other_stem_ = fs::path(job.solutions.job_directory) / "partial-solutions" / "lines";
+    other_stem_ = get_part_directory(job.solutions.job_directory) / "lines";
   }
   if (job.solutions.is_in_job_directory) {
     std::swap(stem_, other_stem_);

@@ -25,6 +25,10 @@ namespace lifeline::detail {
 /// extends a write to its whole page, with stale or zero bytes.
 inline constexpr int range_write_flags = O_WRONLY | O_DSYNC;
 
+inline std::filesystem::path get_part_directory(const std::filesystem::path& job_directory) {
+  return job_directory / "partial-solutions";
+}
+
 /// Every function but the getters may block, and throws std::system_error if it fails.
 class SolutionParts {
  public:

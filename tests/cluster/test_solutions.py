@@ -5,10 +5,12 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from processes import BIN_DIRECTORY, wait_until
+from saved_job import UNSHARE_COMMAND
 
 PROGRAM = "lifeline-leaf-search"
 LEAF_COUNT = 200_000
@@ -223,6 +225,36 @@ def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directo
     node.assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("--solutions: ")
     assert not solution_path.exists()
+
+
+@pytest.mark.parametrize("uses_seed", [True, False])
+def test_joiner_needs_no_access_to_the_founders_path_of_the_job_directory(cluster, solution_path, uses_seed):
+    if subprocess.run([*UNSHARE_COMMAND, "mount", "-t", "tmpfs", "tmpfs", cluster.directory]).returncode != 0:
+        pytest.skip("another view of the file system needs a user and a mount namespace")
+    (cluster.directory / "other").mkdir()
+    (cluster.directory / "token").touch(0o600)
+    (cluster.directory / "token").write_text("0123456789abcdef" * 2)
+    options = ["--token-file", cluster.directory / "token"] * uses_seed
+    (founder,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 8, 2), *options)
+    script = "" if uses_seed else "mount --bind job other && "
+    script += 'mount -t tmpfs tmpfs job && exec "$@"'
+    cluster.command_prefix = [*UNSHARE_COMMAND, "sh", "-c", script, "sh"]
+    options += ["--seed", founder.get_address()] * uses_seed
+    joiner = cluster.start_node("--job-dir", cluster.directory / "other", *options, worker_count=8)
+    joiner.wait_for_event("first_task")
+    for node in (founder, joiner):
+        node.assert_exit_code(0)
+    assert_each_leaf_once(solution_path)
+
+
+def test_file_gets_the_group_of_its_directory(cluster, solution_path):
+    group_ids = set(os.getgroups() if os.getuid() else [100]) - {os.getgid()}
+    if not group_ids:
+        pytest.skip("the user has one group")
+    os.chown(solution_path.parent, -1, min(group_ids))
+    solution_path.parent.chmod(0o2775)
+    cluster.start_node(10, "--solutions", solution_path).assert_exit_code(0)
+    assert solution_path.stat().st_gid == min(group_ids)
 
 
 def test_lost_output_directory_fails_the_job_and_loses_no_saved_line(cluster, solution_path):
