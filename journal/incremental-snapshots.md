@@ -14,7 +14,7 @@ So there are up to 56 groups of at least 16, and the writer is no voter.
 | Whenever it is idle | At least two, by reasoning: the first arrival starts one. |
 | **Once all primaries of its group have sent, or after an eighth of a lease** | One, simulated: 9 for 130 nodes. The wait is free, since the manifest needs those sections too. |
 
-The manifest's writer syncs the job's constant files once, and no longer for each snapshot, which leaves it 6 syncs. By calculation 2,000 nodes then need 62. It deletes a displaced
+The manifest's writer syncs the job's constant files once, and no longer for each snapshot, which leaves it 7 syncs. By calculation 2,000 nodes then need 63. It deletes a displaced
 snapshot, apart from its manifest, after it has reported the new one.
 
 ## Bytes
