@@ -1,3 +1,36 @@
+// R1: The next voter takes over after 3/8 of a lease, and the result is part of the final view, or committed
+// before it (R23). Without it, two crashes in a row delay the end by two leases; the only holder of the
+// result crashes.
+//
+// R54: The voters shrink only to a set whose members have all answered since it was chosen. A replica set
+// shrinks below the replica count only after a remaining replica has answered. Without it, the leavers pass
+// the last votes or copies to a silent node.
+//
+// R79: Once all members are leaving, clients wait and a final snapshot stays final, until every shard has a
+// staying replica and the staying voters are a majority. Otherwise the leavers suspend the run, which the
+// coordinator accepts only in such a view. Without it, a late replacement acknowledges updates, and its
+// copies miss the notice.
+//
+// R95: While a node is suspected, a first voter that has stalled for a quarter of a lease lets the next voter
+// coordinate. A new first voter keeps the role for a lease. Without it, each stall restarts the probes, and a
+// silent node stays a member.
+//
+// R99: While a shard has no staying replica, the voters do not shrink to a set that tolerates fewer than two
+// silent nodes and fewer than before. Beside a single staying node, the leavers also keep their replicas.
+// Both end at three quarters of a notice, or at half of it while copies of 4 MiB or more delay the views.
+// Without it, one paused node stops the views or the snapshot that the leavers need.
+//
+// R123: The view that ends the wait of R79 withdraws the leavers' suspension. An interrupt replaces that
+// suspension, and is never withdrawn. Without it, the job stays paused after late replacements have taken
+// over.
+//
+// R154: If the evidence against both endpoints of a broken link is equal, the only staying member is kept,
+// provided that a majority of the voters remains. A leaver that is the only voter first gives votes to two
+// other leavers. Without it, the leavers lose the only node that can take their shards.
+//
+// R160: While all staying members and all replicas of some shard are silent, leavers without a replica remain
+// members, for up to three quarters of their notice. Without it, the only possible relay exits before the
+// final snapshot needs it.
 #include "membership/coordinator.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,28 @@
+// R3: An accusation needs the probes of a majority of the voters, and a stalled node accuses nobody for a
+// lease. Without it, a rack or a coordinator with inbound loss gets healthy nodes evicted.
+//
+// R4: A link with pending traffic is watched. If it stays broken, the endpoint with more broken links is
+// evicted. Without it, an outbox never empties; a faulty primary drops both backups.
+//
+// R29: A straggler is evicted only if each of its shards keeps two other replicas, and the voters a majority.
+// Otherwise it hands over like a leaver. Without it, the removal of a slow node loses a shard, alone or with
+// one crash.
+//
+// R50: The only voter of three or more members waits two leases while no peer answers. Of a broken link's
+// endpoints, one that reports a recent outage is evicted first. Without it, one node's outage gets its
+// healthy peers evicted.
+//
+// R55: A silent replica is evicted only while another replica of each of its shards is alive, together with
+// all of them, or after a further lease. Without it, only the replica that was evicted last can revive the
+// shard.
+//
+// R150: If all replicas of a shard are silent, up to 32 members without a vote probe them too. Their reports
+// count for no majority. Without it, the only member that reaches the replicas is never asked.
+//
+// R155: An eviction that awaits a relay also defers those that R55 requires in the same view. If one of these
+// nodes answers no witness, none is deferred. A suspect that does not answer the coordinator does not count
+// as a live replica for R55. Without it, the other replicas are evicted first, and one crash before the
+// relay's promotion loses the shard. A wait with a silent replica outlasts the notice of the others.
 #include "membership/eviction_policy.hpp"
 
 #include <span>

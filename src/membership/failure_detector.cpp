@@ -1,3 +1,13 @@
+// R58: After a fifth of its notice, a leaver shortens the lease of its neighbors and of the voters to a third
+// of the notice, but not below 2 s. Without it, with a long lease, the notice ends before the eviction of a
+// silent replica.
+//
+// R122: An answer confirms a node for R2, R52 and R54 only if its ping followed the confirming node's latest
+// stall. Without it, a coordinator that resumes from a pause passes the votes to nodes that have crashed
+// meanwhile.
+//
+// R250: A lease lasts for at least 32 recent round trips, and the confirmation of a broken link for 64.
+// Without it, the job's own traffic gets nodes evicted, whose copies add more traffic.
 #include "membership/failure_detector.hpp"
 
 #include <fmt/format.h>

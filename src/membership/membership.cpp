@@ -1,3 +1,6 @@
+// R153: A member pings the run's contacts as soon as half of its voters have exited. A contact sends it the
+// views that it lacks. Without it, a member that missed the replacement of its voters exits with the last
+// copy of a shard.
 #include "membership/membership.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,9 @@
+// R31: A leaver keeps its primaries and their contents for the expected write time of a snapshot, if that is
+// above 0.1 s, and for at most 1 s. Without it, the notices of one reclaim arrive over some time, and the
+// last node must write the whole job.
+//
+// R93: A leaver whose notice ends before the final snapshot exits alone if the members with later notices
+// keep the quorum and every shard. Without it, one early notice ends the final snapshot of all others.
 #include "membership/notice_tracker.hpp"
 
 #include <algorithm>

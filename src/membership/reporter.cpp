@@ -1,3 +1,5 @@
+// R151: A primary that suspects a voter also sends each promotion through its learner. Without it, the copy
+// to a relay completes, but no voter learns of it.
 #include "membership/reporter.hpp"
 
 namespace lifeline::detail {

@@ -1,3 +1,5 @@
+// R51: A node that lacks CPU time adds no load for a neighbor's comparison. Without it, the tests slow a
+// shared host, cause further tests, and stall the failure detector.
 #include "membership/speed_meter.hpp"
 
 namespace lifeline::detail {

@@ -1,3 +1,6 @@
+// R126: A sample of a link is compared only with the neighbors' results that arrived before it began. Without
+// it, at the end of a slowdown of all links, a node compares its last slow test with their first fast ones,
+// and leaves as a straggler.
 #include "membership/straggler_detector.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,5 @@
+// R135: After a restore, clients wait until every shard has its backups, or no shard has a learner. Without
+// it, one crash loses the run.
 #include "membership/view.hpp"
 
 #include <algorithm>

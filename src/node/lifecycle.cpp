@@ -1,3 +1,12 @@
+// R56: The evicted replica of a shard that has lost all replicas joins again at once, also with a notice or
+// as a straggler. Without it, it exits or waits with the last copy.
+//
+// R96: A node that is evicted four times in a row, with the same peer silent and no outage of its own, is a
+// straggler. Without it, each return behind a broken link stalls its neighbors, without end.
+//
+// R124: An eviction that a node learns of within half a lease, and at most 1 s, of the previous one does not
+// count toward a straggler verdict. Without it, delayed admissions and evictions arrive together, and make a
+// healthy joiner a straggler.
 #include "node/lifecycle.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,6 @@
+// R24: A member stays until the outcome is stored, or until its neighbors have the result. It writes only
+// after its predecessors are gone or have failed. Without it, the holders exit before the writer has the
+// result; a slow disk gets one write from each node.
 #include "node/result_handover.hpp"
 
 #include <algorithm>

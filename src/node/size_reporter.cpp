@@ -1,3 +1,6 @@
+// R94: In the view, the size of a pool shard falls only by more than 4 KiB, and that of a working node's task
+// shard only after 12 checkpoint intervals. Without it, each move or checkpoint changes a size, and so causes
+// the next move.
 #include "node/size_reporter.hpp"
 
 #include "topology/memory_usage.hpp"

@@ -1,3 +1,8 @@
+// R82: An idle sender acknowledges large replies. Beyond 16 MiB in a shard's sessions, a result above 4 KiB
+// is not kept if it is harmless to repeat. Beyond 32 MiB, any other such operation waits, unless it is the
+// oldest and has been overtaken, and sessions with large replies expire after eight to ten idle leases. A
+// waiting client renews its session, on the control lane. Without it, the sessions of exited clients exhaust
+// all replicas; a retry repeats an update.
 #include "object_store/object_state.hpp"
 
 #include <algorithm>

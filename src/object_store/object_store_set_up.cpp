@@ -4,6 +4,10 @@
 // A record is an OperationResult, followed by the IdPrefix of the step's object. A step for all shards has no
 // prefix, and neither has one from an earlier release. With the status `reply_full`, a record holds only the
 // hash of a shared record, which has the result of all steps that got the same large one (R105).
+//
+// R105: The record of a set-up step follows its object in a split, and equal large results share one. Large
+// records are freed once their phase has ended. Without it, each split doubles the records; repeated reads
+// exhaust all replicas.
 #include "membership/messenger.hpp"
 #include "object_store/object_store.hpp"
 #include "wire/hash.hpp"

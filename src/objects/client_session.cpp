@@ -1,3 +1,5 @@
+// R157: The time between two polls of a client counts as silence for at most a quarter of its timeout.
+// Without it, after its own pause, a client reports `unreachable` before it reads the replies.
 #include "objects/client_session.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,16 @@
+// R19: Every replica holds a capture until its receipt, and a learner's copy includes it. A primary whose log
+// lacks the capture appends it first. Without it, each change of a primary aborts the snapshot.
+//
+// R21: While at most a quarter of the members stay, the leavers remain primaries until a snapshot is settled
+// or their time is short. Without it, the last node gets its notice, and must write the whole job alone.
+//
+// R165: A former primary finishes the write that it has begun, even without a replica, and repeats its
+// receipt to the current primary. It stops if the shard gets a receipt, or if R21 or R79 applies. Without it,
+// each move to a joiner discards the write.
+//
+// R166: A backup with nothing to write writes a shard whose primary it has seen change three times during the
+// snapshot, unless R21 or R79 applies. Without it, a shard that moves from joiner to joiner is never saved,
+// although its backups stay.
 #include "snapshots/shard_saver.hpp"
 
 #include "lifeline/detail/codec.hpp"

@@ -1,3 +1,9 @@
+// R32: A final snapshot starts with the last notice. It waits for no task, and replaces a running snapshot if
+// the notice is likely to suffice. Without it, the notice ends before the snapshot, and acknowledged updates
+// are lost.
+//
+// R92: Leavers wait for the evicted replicas of a shard until 95% of their notice. Without it, the run
+// suspends without a snapshot just before they return.
 #include "snapshots/snapshot_service.hpp"
 
 #include <fmt/format.h>

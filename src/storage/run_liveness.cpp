@@ -1,3 +1,5 @@
+// R64: A run's silence counts only while its observer runs and can itself write to the job directory. Without
+// it, a full disk or a pause of all processes makes a waiting node end a healthy run.
 #include "storage/run_liveness.hpp"
 
 #include <algorithm>

@@ -1,3 +1,6 @@
+// R40: A node sends no speculative transfer while a commit or a delivery that it depends on is late: by a
+// sixteenth of a lease, plus the checkpoint's time at 50 MB/s. Without it, one silent victim holds back the
+// checkpoints of all nodes, and rolls all of them back.
 #include "tasks/speculation.hpp"
 
 namespace lifeline::detail {

@@ -1,3 +1,11 @@
+// R52: Large copies run in order of the staying replicas that precede them. At 95% of its notice, a leaver
+// exits if it has no vote or primary and each of its shards has a staying replica that has just answered.
+// Without it, second and third copies use the notice, and announced leaves lose a shard.
+//
+// R53: Requests, key flights and splits yield to priority copies. On saturated links, keys also yield at both
+// ends of every copy of a leaver's shard with one staying replica. Views overtake the pieces of large copies,
+// and then go directly to all of up to 32 members. Without it, the job's own traffic makes a priority copy
+// miss the notice.
 #include "topology/copy_order.hpp"
 
 #include <fmt/format.h>

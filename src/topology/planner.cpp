@@ -1,3 +1,20 @@
+// R57: A new shard on a joiner and fewer than half of the voters, or on an incomplete set beside leavers,
+// serves only after a view has recorded its primary's report. If it loses all replicas before that, it starts
+// again on a voter. Without it, joiners that exited before their admission lose an empty shard, and end the
+// run.
+//
+// R125: A retained leaver keeps its primaries, but inherits none while a replica stays. Without it, each
+// leaver in turn delays the retirement of a shard.
+//
+// R152: An evicted replica announces its notice in its join request, and is admitted as a leaver. Without it,
+// it counts as a staying replica until its report arrives, which voids the final snapshot (R79).
+//
+// R213: The last members with the job directory stay until a snapshot is settled, and while the run is
+// stopping. Without it, the other leavers have nobody to write their final snapshot.
+//
+// R282: An object shard of up to 32 MiB replaces a silent replica for which tasks wait. A silent primary
+// becomes a backup, and its successor serves only once a learner has replaced it. Without it, a pause stalls
+// the tasks of all nodes for a lease; a false suspicion costs a replica.
 #include "topology/planner.hpp"
 
 #include <algorithm>

@@ -1,3 +1,7 @@
+// R149: A shard whose replicas are all endpoints of broken links gets a relay: a replica on another member,
+// if need be a leaver. The eviction of its last replicas waits for that, for up to two leases, while they
+// answer any witness. Without it, the last holder returns behind the same links, and neither a copy nor a
+// snapshot completes.
 #include "topology/relay_placement.hpp"
 
 #include <algorithm>

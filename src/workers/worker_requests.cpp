@@ -1,3 +1,15 @@
+// R106: The network thread merges no result and decodes no witness. An announcement of bounds has about 256
+// KiB or 1,000 records. Without it, a slow `combine`, a large witness or a family of records gets healthy
+// nodes evicted.
+//
+// R108: The rate of a worker's result deltas and the backlog of their merges are bounded by the measured time
+// of a merge, as well as by bytes. Without it, the backlog of a slow `combine` grows with the run, and
+// leavers miss their notice.
+//
+// R144: If 16 deltas of each worker would take a replica over 1 s to merge, a worker combines its small
+// uncollected deltas into one. The node then splits no work while its deltas need over 1 s of merges, for at
+// most 4 s after the latest. Without it, one checkpoint holds more merges than fit into a notice, and the
+// handovers of a short job take a minute to merge.
 #include "workers/worker_requests.hpp"
 
 #include <algorithm>
