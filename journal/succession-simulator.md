@@ -38,7 +38,7 @@ Each fix was undone in the source, and seeds 1 to 1,000 ran.
 | [A superseded run answers clients](bugs/superseded-run-answers-clients.md) | No check of the fence after a sync | 8 | 19 | `lost update` |
 | [The first run does not sync its log index](client-log-files.md) | That sync | 18 | 65 | `unjustified exit` |
 | [Two changes in one tick of NFS 3](nfs.md) | `publish_directory_changes` does nothing | 9 or more | 113 | `unjustified exit` |
-| [ESTALE counts as absence](bugs/stale-listing.md) | Only in `list_directory` | None of those that ran in 2 minutes | | |
+| [ESTALE counts as absence](bugs/stale-listing.md) | Only in `list_directory` | None in 200 s | | |
 | [Slow renames](bugs/slow-renames-restart-job-for-ever.md) | The fixed 5 s for a starting run | 0 | | |
 
 The last two were not traced. Each has a second defense that stayed: a lookup by name beside the listing, and the observer's own slow write test.
@@ -55,6 +55,8 @@ The last two were not traced. Each has a second defense that stayed: a lookup by
 | The power fails after a job without a snapshot has finished, or after its first writer has died. | The directory or `result.json` loses its name. | Each writer syncs both names. | 2 of 8,000 |
 | A founder pauses, and later runs delete the snapshots that it has listed. | It exits 1, and advises `restart --from-root`. | No error of a superseded founder counts. | 44 of 2,000 |
 | A node pauses between its listing and its read of `job.json`. | The same advice, for a run that seems missing. | It reads again while `job.json` names a new run that the listing lacks. | 15 of 2,000 |
+| A superseded founder renames its unsynced problem file over the synced one, and the power fails. | A node without the problem's arguments cannot resume the job. | That write has the fence of R65. | 1 of 5,000 |
+| A founder dies between its `mkdir` and the new ctime. | On NFS 3, another machine never sees the claim, and repeats its own for ever. | A loser that cannot list the run advances the ctime. | 1 of 5,000 |
 | `lifeline restart` deletes a result while a member is about to keep it. | The member exits 1. | Absence is no error there. | 1 of 4,000 |
 
 **Wrong guess.** The checker first took the final result for an acknowledgement of the logged updates. Then the second bug passed, since the next run

@@ -464,7 +464,7 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
     write_description(job);
   }
   if (!read_problem(given.problem)) {
-    replace_file(get_problem_path(given.problem), problem);
+    replace_job_file(get_problem_path(given.problem), problem, {});
   }
   return job;
 }
@@ -500,6 +500,10 @@ std::optional<Bytes> JobDirectory::read_problem(const std::string& fingerprint) 
 
 bool JobDirectory::claim_run(std::uint32_t run_number) const {
   if (!create_directory_exclusively(get_run_path(run_number))) {
+    // A founder that has died just after its claim can leave the listing of an NFS 3 client stale for good.
+    if (!contains_name(list_directory(path_), get_run_path(run_number).filename().native())) {
+      sync_path(path_);
+    }
     return false;
   }
   for (const std::string& name : list_directory(path_)) {
