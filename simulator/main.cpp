@@ -26,6 +26,7 @@ struct StudyArguments {
   std::uint64_t task_count = 100'000'000;
   std::uint64_t key_count = 0;
   std::size_t record_padding_size = 0;
+  RoundSettings rounds;
   std::string tree_name;
   std::optional<std::tuple<double, double, std::uint32_t, std::int32_t>> binomial_tree;
   double task_duration_us = 276;
@@ -72,10 +73,16 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command
       .add_option("--binomial-tree", arguments.binomial_tree, "The same for the UTS flags -b, -q, -m and -r")
       ->excludes(tasks, group_size, tree);
+  CLI::Option* rounds = command.add_option("--rounds", arguments.rounds.round_count, "Of --tasks tasks each")
+                            ->check(CLI::Range(2, 100'000))
+                            ->excludes(group_size, tree, "--binomial-tree");
+  command.add_flag("!--no-record", arguments.rounds.has_record, "The rounds use no object")->needs(rounds);
+  command.add_flag("--irregular", arguments.rounds.is_irregular, "Their subtrees have random sizes")
+      ->needs(rounds);
   command
       .add_option("--keys", arguments.key_count,
                   "Divide the tasks among this many keys, which spawn each other")
-      ->excludes(tree);
+      ->excludes(tree, rounds);
   command
       .add_option("--record-padding-bytes", arguments.record_padding_size, "Added to the task of each key")
       ->check(CLI::Range(0, 100'000));
@@ -144,6 +151,14 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
     workload.key_count = arguments.key_count;
     workload.record_padding_size = arguments.record_padding_size;
     workload.tasks_per_key = std::max<std::uint64_t>(arguments.task_count / arguments.key_count, 1);
+  }
+  if (arguments.rounds.round_count > 0) {
+    if (arguments.task_count > TaskTree::max_task_count) {
+      throw CLI::ValidationError("--tasks", "exceeds 2^32 - 1 with --rounds");
+    }
+    settings.cluster.rounds = arguments.rounds;
+    settings.cluster.workload.phase_task_counts = arguments.rounds.list_task_counts(arguments.task_count);
+    settings.cluster.workload.has_set_up_phases = true;
   }
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
   settings.cluster.network = {.minimum_delay = delay,

@@ -32,7 +32,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
     cluster_.add_observer(bound_checker_);
   }
   cluster_.add_observer(faults_);
-  if (!cluster_.get_settings().tree) {
+  if (!cluster_.get_settings().has_tree_workers()) {
     directory.set_snapshot_handler(
         [workload = cluster_.get_settings().workload](const StoredSnapshot& snapshot) {
           check_snapshot(snapshot, workload);

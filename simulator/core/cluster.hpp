@@ -10,6 +10,7 @@
 
 #include "core/process.hpp"
 #include "core/shared_views.hpp"
+#include "model/round_search.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -24,6 +25,7 @@ struct ClusterSettings {
   /// If set, the tasks of the workload's only phase form this tree. The checks of the replicas cannot read
   /// it.
   std::shared_ptr<const TaskTree> tree;
+  std::optional<RoundSettings> rounds;  ///< Like `tree`, for a workload with RoundSettings::list_task_counts.
   /// What a slow link adds to the deadline by which replicas must stop moving.
   Duration copy_time{};
   /// The index of a process that may find itself slow without a fault, because of `network`.
@@ -36,6 +38,8 @@ struct ClusterSettings {
   bool is_result_disk_full = false;
   bool may_fail = false;  ///< The scenario makes the job fail.
   TraceLevel trace_level = TraceLevel::none;
+
+  [[nodiscard]] bool has_tree_workers() const { return tree || rounds; }
 };
 
 /// The interface of checkers and measurements. No function may start or end a process.

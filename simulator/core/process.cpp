@@ -64,9 +64,13 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
 
 std::unique_ptr<SimulatedWorkers> Process::make_workers() {
   const ClusterSettings& settings = cluster_->get_settings();
-  if (settings.tree) {
+  if (settings.has_tree_workers()) {
+    TreeWorkers::Search search = settings.tree.get();
+    if (settings.rounds) {
+      search = RoundSearch(*settings.rounds, settings.workload, objects_);
+    }
     return std::make_unique<TreeWorkers>(
-        cluster_->get_work_context(), *settings.tree, spec_.worker_count,
+        cluster_->get_work_context(), std::move(search), spec_.worker_count,
         [this] { return cluster_->get_network().get_cpu_time(get_endpoint()); });
   }
   return std::make_unique<ModelWorkers>(cluster_->get_work_context(), application_, spec_.worker_count,

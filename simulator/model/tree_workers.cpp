@@ -10,6 +10,7 @@ namespace lifeline::detail::simulator {
 namespace {
 
 constexpr Duration publication_cost = 3us;
+constexpr Duration call_poll_interval = 20us;
 constexpr std::size_t task_size = sizeof(std::uint32_t);
 
 Chunk encode_stack(const std::vector<std::uint32_t>& stack) {
@@ -46,19 +47,25 @@ void divide_stack(std::vector<std::uint32_t>& stack, std::uint32_t share_count, 
 
 }  // namespace
 
-TreeWorkers::TreeWorkers(WorkContext& context, const TaskTree& tree, std::uint32_t worker_count,
+TreeWorkers::TreeWorkers(WorkContext& context, Search search, std::uint32_t worker_count,
                          std::function<Duration()> get_message_time)
     : context_(&context),
-      tree_(&tree),
+      search_(std::move(search)),
       get_message_time_(std::move(get_message_time)),
       chunk_pool_(worker_count),
       workers_(worker_count) {}
 
 void TreeWorkers::reset(std::uint64_t chunk_origin) {
   const Time pause_time = pause_time_;
-  *this = TreeWorkers(*context_, *tree_, workers_.size(), get_message_time_);
+  *this = TreeWorkers(*context_, search_, workers_.size(), get_message_time_);
   pause_time_ = pause_time;
   chunk_pool_.reset(chunk_origin);
+}
+
+void TreeWorkers::begin_phase(const Phase& phase) {
+  if (auto* rounds = std::get_if<RoundSearch>(&search_)) {
+    rounds->begin_phase(phase);
+  }
 }
 
 void TreeWorkers::add_chunks(std::vector<Chunk> chunks) {
@@ -170,16 +177,36 @@ Duration TreeWorkers::get_starvation_timeout() const {
   return std::clamp<Duration>(2 * context_->workload->task_duration, 50us, 1ms);
 }
 
-void TreeWorkers::finish_task(Worker& worker) {
-  const Time time = worker.task_end_time;
+Duration TreeWorkers::get_task_duration() const {
+  const auto* rounds = std::get_if<RoundSearch>(&search_);
+  return rounds != nullptr ? rounds->get_task_duration() : context_->workload->task_duration;
+}
+
+void TreeWorkers::execute_task(Worker& worker) {
+  held_task_count_ -= worker.stack.size();
   const std::uint32_t task = worker.stack.back();
   worker.stack.pop_back();
-  const TaskRange children = tree_->get_children(task);
-  for (std::uint64_t child = children.begin; child < children.end; ++child) {
-    worker.stack.push_back(static_cast<std::uint32_t>(child));
+  std::uint64_t task_index = task;
+  if (auto* rounds = std::get_if<RoundSearch>(&search_)) {
+    task_index += rounds->get_first_task();
+    worker.has_proposal = rounds->execute_task(task, worker.stack);
+  } else {
+    const TaskRange children = std::get<const TaskTree*>(search_)->get_children(task);
+    for (std::uint64_t child = children.begin; child < children.end; ++child) {
+      worker.stack.push_back(static_cast<std::uint32_t>(child));
+    }
   }
-  held_task_count_ += children.get_size() - 1;
-  worker.unpublished_result += compute_task_sum({task, std::uint64_t{task} + 1});
+  held_task_count_ += worker.stack.size();
+  worker.unpublished_result += compute_task_sum({task_index, task_index + 1});
+}
+
+void TreeWorkers::finish_task(Worker& worker) {
+  const Time time = worker.task_end_time;
+  if (auto* rounds = std::get_if<RoundSearch>(&search_); rounds != nullptr && rounds->poll_set_up()) {
+    worker.task_end_time += call_poll_interval;
+    return;
+  }
+  execute_task(worker);
   ++context_->executed_task_count;
   context_->last_task_time = std::max(context_->last_task_time, time);
   if (worker.stack.empty() || is_stopped_) {
@@ -206,7 +233,7 @@ void TreeWorkers::continue_bag(Worker& worker, Time time) {
     divide_stack(worker.stack, (missing_count + donor_count - 1) / donor_count, shares);
     held_task_count_ += worker.stack.size();
   }
-  if (!shares.empty() || worker.must_publish) {
+  if (!shares.empty() || worker.must_publish || worker.has_proposal) {
     publish_bag(worker, std::move(shares));
     time += publication_cost;
   }
@@ -214,17 +241,20 @@ void TreeWorkers::continue_bag(Worker& worker, Time time) {
   const Duration uncharged_time = message_time - std::exchange(charged_message_time_, message_time);
   const Duration delay = donor_count == workers_.size() ? uncharged_time : 0ns;
   context_->message_delay += delay;
-  worker.task_end_time = time + delay + context_->workload->task_duration;
+  worker.task_end_time = time + delay + get_task_duration();
 }
 
 void TreeWorkers::publish_bag(Worker& worker, std::vector<Chunk> released_chunks) {
   const TaskSum result = std::exchange(worker.unpublished_result, {});
   unpublished_worker_count_ -= std::exchange(worker.must_publish, false) ? 1 : 0;
+  auto* const rounds = std::get_if<RoundSearch>(&search_);
+  const bool has_proposal = std::exchange(worker.has_proposal, false);
   chunk_pool_.publish(
       static_cast<std::uint32_t>(&worker - workers_.data()),
       {.held_chunk = worker.stack.empty() ? std::nullopt : std::optional(encode_stack(worker.stack)),
        .released_chunks = std::move(released_chunks),
        .result_delta = encode(result),
+       .deferred_updates = has_proposal ? rounds->take_deferred_updates() : Bytes(),
        .statistics = {.task_count = result.count,
                       .busy_worker_ns = result.count * context_->workload->task_duration.count()}});
 }
@@ -241,7 +271,8 @@ void TreeWorkers::assign_chunks(Time time) {
   }
 }
 
-// A task lowers the load by at most one entry. So while the load is high, many tasks need no event.
+// A task lowers the load by at most one entry. So while the load is high, many tasks need no event, unless
+// they call objects.
 void TreeWorkers::schedule_next_event() {
   const WorkerLoad load = get_load();
   next_event_time_ = never;
@@ -252,7 +283,7 @@ void TreeWorkers::schedule_next_event() {
   }
   const std::uint64_t min_size = std::max(low_watermark_, 2 * workers_.size() * task_size);
   if (load.busy_worker_count > 0 && thief_worker_count_ == 0 && load.has_published && !load.needs_work &&
-      get_pending_size() > min_size) {
+      get_pending_size() > min_size && !std::holds_alternative<RoundSearch>(search_)) {
     const std::uint64_t step_count = (get_pending_size() - min_size) / task_size / workers_.size();
     next_event_time_ += context_->workload->task_duration * static_cast<std::int64_t>(step_count);
   }

@@ -1,25 +1,29 @@
 #pragma once
 
 #include <functional>
+#include <variant>
 #include <vector>
 
+#include "model/round_search.hpp"
 #include "model/simulated_workers.hpp"
 #include "model/task_tree.hpp"
 #include "workers/chunk_pool.hpp"
 
 namespace lifeline::detail::simulator {
 
-/// A node's workers on a TaskTree, task by task. Like production workers, each has a private stack, and
-/// between two tasks it gives every second entry to the production ChunkPool if that lacks chunks. The CPU
-/// time of the node's messages delays a task unless a worker is idle.
+/// A node's workers on a TaskTree or a RoundSearch, task by task. Like production workers, each has a private
+/// stack, and between two tasks it gives every second entry to the production ChunkPool if that lacks chunks.
+/// The CPU time of the node's messages delays a task unless a worker is idle.
 class TreeWorkers final : public SimulatedWorkers {
  public:
+  using Search = std::variant<const TaskTree*, RoundSearch>;
+
   /// `get_message_time` returns the CPU time that the node has spent on messages so far.
-  TreeWorkers(WorkContext& context, const TaskTree& tree, std::uint32_t worker_count,
+  TreeWorkers(WorkContext& context, Search search, std::uint32_t worker_count,
               std::function<Duration()> get_message_time);
 
   void reset(std::uint64_t chunk_origin) override;
-  void begin_phase(const Phase& /*phase*/) override {}
+  void begin_phase(const Phase& phase) override;
   void add_chunks(std::vector<Chunk> chunks) override;
   void request_publication() override;
   void request_chunks(std::uint32_t thief_worker_count) override;
@@ -48,11 +52,14 @@ class TreeWorkers final : public SimulatedWorkers {
     Time idle_start_time{};
     TaskSum unpublished_result;
     bool must_publish = false;
+    bool has_proposal = false;  ///< Of its latest task.
   };
 
   [[nodiscard]] Time get_time() const { return std::min(context_->events->get_time(), pause_time_); }
   [[nodiscard]] std::uint32_t count_missing_chunks() const;
   [[nodiscard]] Duration get_starvation_timeout() const;
+  [[nodiscard]] Duration get_task_duration() const;
+  void execute_task(Worker& worker);
   void finish_task(Worker& worker);
   void continue_bag(Worker& worker, Time time);
   void publish_bag(Worker& worker, std::vector<Chunk> released_chunks);
@@ -60,7 +67,7 @@ class TreeWorkers final : public SimulatedWorkers {
   void schedule_next_event();
 
   WorkContext* context_;
-  const TaskTree* tree_;
+  Search search_;
   std::function<Duration()> get_message_time_;
   Duration charged_message_time_{};
   ChunkPool chunk_pool_;

@@ -138,6 +138,7 @@ void ModelApplication::load_problem(BytesView problem) {
   const auto workload = decode<Workload>(problem);
   phase_task_counts_ = workload.phase_task_counts;
   reporter_ = workload.has_bounds ? std::make_shared<ModelReporter>(workload) : nullptr;
+  has_set_up_phases_ = workload.has_set_up_phases;
   has_keys_ = workload.key_count > 0;
   padding_size_ = workload.padding_size;
   input_padding_size_ = workload.input_padding_size;

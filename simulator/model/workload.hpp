@@ -59,6 +59,7 @@ struct Workload {
   std::size_t input_padding_size = 0;  ///< Bytes added to the input of each later phase.
   /// If false, only a node with a chunk gets the input of a phase, and the result is that of the last phase.
   bool shares_inputs = true;
+  bool has_set_up_phases = false;  ///< Only the phases with an even index are known to have a single task.
   std::size_t result_padding_size = 0;  ///< Spaces added to the final result.
   /// Every task whose index is a multiple of this emits a line. 0 means none.
   std::uint64_t solution_period = 0;
@@ -120,7 +121,8 @@ class ModelApplication final : public Application {
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
   [[nodiscard]] bool is_input_shared(std::uint64_t /*phase_index*/) const override { return shares_inputs_; }
   [[nodiscard]] bool has_single_task(std::uint64_t phase_index) const override {
-    return phase_task_counts_.at(phase_index) == 1 && !has_keys_;
+    return phase_task_counts_.at(phase_index) == 1 && !has_keys_ &&
+           (!has_set_up_phases_ || phase_index % 2 == 0);
   }
   [[nodiscard]] std::shared_ptr<const ProgressReporter> find_progress_reporter() const override {
     return reporter_;
@@ -133,6 +135,7 @@ class ModelApplication final : public Application {
   std::vector<std::uint64_t> phase_task_counts_;
   std::shared_ptr<const ProgressReporter> reporter_;
   bool has_keys_ = false;
+  bool has_set_up_phases_ = false;
   std::size_t padding_size_ = 0;
   std::size_t input_padding_size_ = 0;
   std::size_t result_padding_size_ = 0;

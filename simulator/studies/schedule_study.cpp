@@ -4,6 +4,7 @@
 
 #include "schedule/schedule_expander.hpp"
 #include "studies/load_monitor.hpp"
+#include "studies/round_monitor.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -124,9 +125,10 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   Simulation simulation(settings.cluster, directory,
                         {.checks_shards = false,
                          .checks_deadlines = network.message_cpu_time == 0ns && !network.link_capacity &&
-                                             !settings.cluster.tree});
+                                             !settings.cluster.has_tree_workers()});
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
+  RoundMonitor round_monitor(cluster);
   ScheduleDriver driver(settings, simulation);
   StudyResult result{.status = simulation.finish_run(),
                      .maximum_connection_count = monitor.get_maximum_connection_count()};
@@ -148,7 +150,7 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
                                (count_granted_seconds(cluster) * settings.cores_per_worker);
   // ModelWorkers are never preempted, so the share of the messages is applied afterwards.
   const double work_seconds = static_cast<double>(task_count) * to_seconds(workload.task_duration) *
-                              (settings.cluster.tree ? 1 : 1 - message_share);
+                              (settings.cluster.has_tree_workers() ? 1 : 1 - message_share);
   result.efficiency = work_seconds / count_granted_seconds(cluster);
   output
       << "exact result: " << cluster.get_latest_view().outcome.text.get_view() << '\n'
@@ -167,6 +169,10 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
         to_seconds((workload.task_duration * work.executed_task_count) + work.message_delay);
     output << fmt::format("waiting for work: {:.2f}%\n",
                           100 * (1 - (busy_seconds / count_granted_seconds(cluster))));
+  }
+  if (settings.cluster.rounds) {
+    result.round_duration = round_monitor.get_round_duration();
+    output << round_monitor.describe_rounds() << '\n';
   }
   write_latencies(cluster, settings.initial_node_count, output);
   return result;

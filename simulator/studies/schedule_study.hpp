@@ -24,6 +24,7 @@ struct StudyResult {
   RunStatus status = RunStatus::abandoned;
   /// Task count times task duration, divided by the worker time from each process's start to its exit.
   double efficiency = 0;
+  Duration round_duration{};  ///< See RoundMonitor.
   std::uint64_t fencing_count = 0;
   std::size_t maximum_connection_count = 0;
 };
