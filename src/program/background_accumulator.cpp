@@ -114,12 +114,13 @@ class LockingAccumulator final : public ResultAccumulator {
 
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
-  explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
-      : state_(std::make_shared<State>(State{.accumulator = std::move(accumulator)})) {}
+  BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator, bool is_builtin)
+      : state_(std::make_shared<State>(State{.accumulator = std::move(accumulator)})),
+        is_builtin_(is_builtin) {}
 
   /// Freeing a result takes time too, and runs the user's destructor.
   ~BackgroundAccumulator() override {
-    if (merged_size_ >= min_large_result_size || is_network_thread()) {
+    if (merged_size_ >= min_large_result_size || !can_run_on_this_thread()) {
       post_operation([state = std::move(state_)]() mutable { state.reset(); }, 0);
     }
   }
@@ -176,7 +177,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
 
   [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
     if (can_run_inline(merged_size_)) {
-      return ResultAccumulator::start_encoding();
+      return is_builtin_ ? state_->get_accumulator().start_encoding() : ResultAccumulator::start_encoding();
     }
     return make_pending_value(post_task<SharedBytes>([state = state_] {
                                 return state->get_accumulator().start_encoding()().value();
@@ -201,8 +202,10 @@ class BackgroundAccumulator final : public ResultAccumulator {
 
   /// The user's `combine` may pass over the whole result for a small delta. Size does not bound its time, so
   /// the network thread never runs it.
+  [[nodiscard]] bool can_run_on_this_thread() const { return is_builtin_ || !is_network_thread(); }
+
   [[nodiscard]] bool can_run_inline(std::size_t size) const {
-    return !is_network_thread() && std::max(size, largest_size_) < min_large_result_size &&
+    return can_run_on_this_thread() && std::max(size, largest_size_) < min_large_result_size &&
            merged_size_ < max_inline_total_size && strand_.is_idle();
   }
 
@@ -224,6 +227,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   }
 
   std::shared_ptr<State> state_;
+  bool is_builtin_;
   mutable Strand strand_{get_thread_pool()};
   mutable std::shared_ptr<MergeBatch> open_batch_;
   std::size_t merged_size_ = 0;   ///< Estimates the size of the result from above.
@@ -259,10 +263,12 @@ OutcomeAttempt start_attempt(std::shared_ptr<const std::function<PhaseOutcome()>
 
 }  // namespace
 
-std::unique_ptr<ResultAccumulator> make_background_accumulator(
-    std::unique_ptr<ResultAccumulator> accumulator) {
-  return std::make_unique<BackgroundAccumulator>(
-      std::make_unique<LockingAccumulator>(std::move(accumulator)));
+std::unique_ptr<ResultAccumulator> make_background_accumulator(std::unique_ptr<ResultAccumulator> accumulator,
+                                                               bool is_builtin) {
+  if (!is_builtin) {
+    accumulator = std::make_unique<LockingAccumulator>(std::move(accumulator));
+  }
+  return std::make_unique<BackgroundAccumulator>(std::move(accumulator), is_builtin);
 }
 
 void run_in_background(std::function<void()> job) {

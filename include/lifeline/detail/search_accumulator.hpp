@@ -9,10 +9,42 @@
 
 namespace lifeline::detail {
 
-/// Wraps `accumulator` so that large partial results, and all of the network thread, are merged on the thread
-/// pool, and delay no heartbeat or steal. The start_encoding() of `accumulator` must return a ready value.
-std::unique_ptr<ResultAccumulator> make_background_accumulator(
-    std::unique_ptr<ResultAccumulator> accumulator);
+/// Wraps `accumulator` so that large partial results are merged on the thread pool, and delay no heartbeat or
+/// steal. So are all of the network thread, unless `is_builtin`. The start_encoding() of `accumulator` must
+/// return a ready value.
+std::unique_ptr<ResultAccumulator> make_background_accumulator(std::unique_ptr<ResultAccumulator> accumulator,
+                                                               bool is_builtin = false);
+
+template <typename T>
+inline constexpr bool is_builtin_reducer = Number<T>;
+template <Number T>
+inline constexpr bool is_builtin_reducer<Sum<T>> = true;
+template <Integer T>
+inline constexpr bool is_builtin_reducer<WrappingSum<T>> = true;
+template <Number T>
+inline constexpr bool is_builtin_reducer<Minimum<T>> = true;
+template <Number T>
+inline constexpr bool is_builtin_reducer<Maximum<T>> = true;
+
+/// Whether a T consists of the library's reducers of numbers, and has the library's encoding.
+template <typename T>
+consteval bool has_only_builtin_reducers() {
+  if constexpr (is_user_encoding(get_encoding<T>())) {
+    return false;
+  } else if constexpr (!HasCombine<T> && (FixedArray<T> || get_encoding<T>() == Encoding::aggregate)) {
+    return []<typename... Parts>(TypeList<Parts...>) {
+      return (has_only_builtin_reducers<Parts>() && ...);
+    }(list_parts<T>());
+  } else {
+    return is_builtin_reducer<T>;
+  }
+}
+
+/// A small result whose construction, merges, encoding and destruction run no user code.
+template <typename T>
+concept BuiltinResult =
+    sizeof(T) <= 4096 && std::is_trivially_copyable_v<T> && has_only_builtin_reducers<T>() &&
+    requires { typename std::bool_constant<(static_cast<void>(T()), true)>; };
 
 template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {
@@ -88,5 +120,11 @@ class SearchAccumulator final : public ResultAccumulator {
   std::unique_ptr<FlatResult<Result>> result_;
   SharedBytes set_up_result_;
 };
+
+template <typename Result>
+std::unique_ptr<ResultAccumulator> make_background_accumulator(
+    std::unique_ptr<SearchAccumulator<Result>> accumulator) {
+  return make_background_accumulator(std::move(accumulator), BuiltinResult<Result>);
+}
 
 }  // namespace lifeline::detail
