@@ -500,11 +500,15 @@ bool has_running_member(const LauncherSettings& settings, const JobDirectory& di
   return false;
 }
 
-void record_launched_job(const JobDirectory& directory, std::uint32_t run_number,
-                         const Fingerprints& fingerprints, BytesView problem) {
+void record_launched_job(const LauncherSettings& settings, const JobDirectory& directory,
+                         std::uint32_t run_number, const Fingerprints& fingerprints) {
+  // The wait for --start-time is no part of the job's elapsed time.
+  const std::uint64_t start_unix_time_ns = std::max<std::uint64_t>(
+      get_unix_time_ns(), from_seconds(settings.start_unix_time_s.value_or(0)).count());
   try {
     directory.restrict_to_run(run_number)
-        .record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
+        .record_job({.fingerprints = fingerprints, .start_unix_time_ns = start_unix_time_ns},
+                    *settings.node.problem);
   } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch): the founder of that run records it.
   }
 }
@@ -512,7 +516,7 @@ void record_launched_job(const JobDirectory& directory, std::uint32_t run_number
 LaunchOutcome launch_nodes(const LauncherSettings& settings, const JobDirectory& directory,
                            std::uint32_t run_number, const Fingerprints& fingerprints, ResultRelay* relay) {
   // The nodes take the problem from here, so an input file is read once and may be a pipe.
-  record_launched_job(directory, run_number, fingerprints, *settings.node.problem);
+  record_launched_job(settings, directory, run_number, fingerprints);
   return Launcher(settings, directory, fingerprints, relay).run_nodes();
 }
 
