@@ -42,7 +42,7 @@ class MemberContext {
   [[nodiscard]] bool uses_group_commit() const {
     return view_->members.size() > std::size_t{2} * job_.settings.max_direct_reporter_count;
   }
-  /// Whether the job is so large that keys and deferred updates take two hops.
+  /// Whether the job is so large that keys take two hops too.
   [[nodiscard]] bool uses_relays() const {
     return view_->members.size() > std::size_t{8} * job_.settings.max_direct_reporter_count;
   }

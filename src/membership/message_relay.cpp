@@ -99,7 +99,8 @@ void MessageRelay::on_bundle(const Sender& sender, RelayBundle bundle) {
       context_.trace_branch("relayed_message_refused");
     } else if (message.destination == context_.get_self()) {
       messenger_.dispatch_message(
-          message.type, {.id = origin->id, .epoch = sender.epoch, .address = origin->process.address},
+          message.type,
+          {.id = origin->id, .epoch = sender.epoch, .address = origin->process.address, .is_relayed = true},
           Decoder(message.body.get_view()));
     } else if (outboxes_[message.destination].byte_count < max_outbox_bytes) {
       context_.trace_branch("message_relayed");

@@ -38,17 +38,20 @@ void Messenger::poll() {
   flow_control_.poll();
 }
 
-bool Messenger::is_relayed(NodeId recipient) const {
-  return context_.uses_relays() && recipient != context_.get_self() &&
-         context_.get_view().find_member(recipient) != nullptr;
+// Keys load all nodes evenly. The messages for one object converge on its home, which needs a relay much
+// sooner.
+bool Messenger::is_relayed(NodeId recipient, MessageType type) const {
+  const bool has_keys = type == MessageType::key_data || type == MessageType::key_receipt;
+  return (has_keys ? context_.uses_relays() : context_.uses_group_commit()) &&
+         recipient != context_.get_self() && context_.get_view().find_member(recipient) != nullptr;
 }
 
 void Messenger::relay_message(NodeId recipient, MessageType type, Bytes body) {
   relay_->send_message(recipient, type, std::move(body));
 }
 
-NodeId Messenger::choose_first_hop(NodeId recipient) {
-  return is_relayed(recipient) ? relay_->choose_first_hop(recipient) : recipient;
+NodeId Messenger::choose_first_hop(NodeId recipient, MessageType type) {
+  return is_relayed(recipient, type) ? relay_->choose_first_hop(recipient) : recipient;
 }
 
 bool Messenger::has_indirect_capacity(NodeId recipient) {

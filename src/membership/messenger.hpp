@@ -18,6 +18,7 @@ struct Sender {
   NodeId id = NodeId::none;
   Epoch epoch = 0;
   const Address& address;
+  bool is_relayed = false;  ///< The message came through a MessageRelay.
 };
 
 /// Sends `message` with the type and lane that it declares, without flow control.
@@ -79,15 +80,15 @@ class Messenger {
   /// Like send(), for the streams that connect every pair of members. A large job uses a MessageRelay.
   template <typename Message>
   void send_indirectly(NodeId recipient, const Message& message) {
-    if (is_relayed(recipient)) {
+    if (is_relayed(recipient, Message::type)) {
       relay_message(recipient, Message::type, encode(message));
     } else {
       send(recipient, message);
     }
   }
 
-  /// Returns the member to which send_indirectly() would pass a message for `recipient`.
-  [[nodiscard]] NodeId choose_first_hop(NodeId recipient);
+  /// Returns the member to which send_indirectly() would pass a message of `type` for `recipient`.
+  [[nodiscard]] NodeId choose_first_hop(NodeId recipient, MessageType type = MessageType::key_data);
 
   /// FlowControl::has_capacity() for send_indirectly().
   [[nodiscard]] bool has_indirect_capacity(NodeId recipient);
@@ -150,7 +151,7 @@ class Messenger {
   /// A smaller message takes one packet, as an echo does.
   static constexpr std::size_t max_repeated_size = 1400;
 
-  [[nodiscard]] bool is_relayed(NodeId recipient) const;
+  [[nodiscard]] bool is_relayed(NodeId recipient, MessageType type) const;
   void relay_message(NodeId recipient, MessageType type, Bytes body);
   void on_echo_request(const Sender& sender, EchoRequest request);
   void on_echo_reply(const Sender& sender, const EchoReply& reply);

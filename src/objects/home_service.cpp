@@ -269,7 +269,9 @@ ObjectMachine::Result<Execution> HomeService::submit_request(Primary& primary, c
 }
 
 void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
-  if (requester.node != NodeId::none) {
+  if (requester.is_relayed) {
+    messenger_.send_indirectly(requester.node, reply);
+  } else if (requester.node != NodeId::none) {
     messenger_.send(requester.node, reply);
   } else if (requester.is_monitor) {
     messenger_.reply(Sender{.address = requester.address}, reply);

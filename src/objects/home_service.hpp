@@ -19,6 +19,7 @@ struct Requester {
   Epoch epoch = 0;
   Address address;
   bool is_monitor = false;
+  bool is_relayed = false;  ///< The request took two hops, and so does the reply.
 
   [[nodiscard]] bool needs_durable_replies() const { return node == NodeId::none && !is_monitor; }
 };

@@ -95,6 +95,7 @@ class ObjectService final : private RequestSender {
   std::vector<CallPointer> destructions_;  ///< Of tables. They wait for a view (R281).
   std::set<NodeId> stalled_replicas_;      ///< Of the shards that have stalled in this poll.
   bool is_speculating_ = false;
+  Time direct_request_deadline_{};  ///< Until then, the requests of this node take no relay.
   PollBudget call_budget_;
   PollBudget reply_budget_;
   std::set<Address> clients_;

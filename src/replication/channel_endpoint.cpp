@@ -174,8 +174,9 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
     }
     send_payloads(target, window, std::move(payloads));
   }
-  const NodeId hop =
-      is_all_to_all(target) ? messenger_.choose_first_hop(target.get_primary()) : target.get_primary();
+  const NodeId hop = is_all_to_all(target)
+                         ? messenger_.choose_first_hop(target.get_primary(), ChannelData::type)
+                         : target.get_primary();
   if (window.is_commit_probe_due(context_, messenger_.get_flow_control(), hop)) {
     send_payloads(target, window, {});
   }

@@ -93,7 +93,7 @@ void DeferredFlusher::poll() {
 Time DeferredFlusher::choose_flush_time() const {
   const Time now = context_.get_time();
   const Duration interval = context_.get_settings().checkpoint_interval * checkpoints_per_flush;
-  return now + interval - (context_.uses_relays() ? (now - view_time_) % interval : Duration{});
+  return now + interval - (context_.uses_group_commit() ? (now - view_time_) % interval : Duration{});
 }
 
 bool DeferredFlusher::has_full_outbox(const Primary& primary) const {
