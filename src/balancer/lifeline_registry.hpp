@@ -26,6 +26,8 @@ class LifelineRegistry {
   /// A transfer answers all requests that its sender keeps.
   void record_transfer(NodeId sender) { hop_counts_.erase(sender); }
 
+  void clear_registrations() { hop_counts_.clear(); }
+
  private:
   MemberContext& context_;
   Messenger& messenger_;

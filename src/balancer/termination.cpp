@@ -34,16 +34,19 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
       phase_values_(phase_values),
       application_(application),
       wave_(context, messenger, *this),
+      idle_reporter_(context, messenger, detector),
       collector_(context, messenger, detector, replication, values, application) {}
 
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
   collector_.on_view();
-  previous_counters_ = std::exchange(final_counters_, std::nullopt);
-  // The counters omit solution lines, so a single wave could read the root shard's digest before they arrive.
-  if (solutions_.is_enabled() && context_.get_view().starting_shard != root_shard) {
-    previous_counters_.reset();
-  }
+  idle_reporter_.on_view(position);
+  previous_counters_.reset();
+  // Most phases end by the reports of idle nodes, and a wave would only load the nodes that work.
+  const bool begins_phase =
+      std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index;
+  wave_start_time_ = context_.get_time() + (begins_phase ? context_.get_settings().lease / 4 : Duration{});
+  is_deferring_views_ = false;
   must_ask_root_ = application_.has_single_task(context_.get_view().phase.index) &&
                    !context_.get_view().has_unloaded_shard();
   has_deferred_views_ = false;
@@ -55,27 +58,51 @@ void TerminationDetector::on_view(const TreePosition& position) {
 void TerminationDetector::poll() {
   collector_.poll();
   defer_views_while_idle();
+  if (std::optional<IdleSummary> summary = tasks_.count_transfers_if_idle()) {
+    summary->counters.merge(count_forwarded_updates(replication_));
+    idle_reporter_.report_idle_node({.shard_count = summary->shard_count, .counters = summary->counters});
+  }
   if (!coordinator_.is_active()) {
     is_complete_ = false;  // The coordinator discards its proposal when it steps down.
     final_summary_.reset();
   } else if (final_summary_) {
     propose_outcome_when_ready(*final_summary_);
-  } else if (wave_.is_running()) {
-    // R4: the wave is pending traffic on the link to the root.
-    detector_.watch_node(get_tree_root(context_.get_view()));
-  } else if (must_ask_root_ && !coordinator_.is_changing_view()) {
-    must_ask_root_ = false;
-    wave_.start_wave({.collects_results = true, .asks_only_root = true});
-  } else if (!is_complete_ && !coordinator_.is_changing_view()) {
-    // Results are collected only when this wave can be the last, that is, after a balanced one.
-    const bool is_balanced =
-        previous_counters_ && previous_counters_->sent_count == previous_counters_->received_count;
-    if (is_balanced && has_completed_wave_) {
-      coordinator_.defer_views();
-    }
-    wave_.start_wave({.collects_results = is_balanced, .asks_only_root = false});
+  } else if (!is_complete_) {
+    poll_waves();
   }
   wave_.poll();
+}
+
+void TerminationDetector::poll_waves() {
+  if (wave_.is_running()) {
+    // R4: the wave is pending traffic on the link to the root.
+    detector_.watch_node(get_tree_root(context_.get_view()));
+  }
+  if (coordinator_.is_changing_view()) {
+    return;
+  }
+  if (must_ask_root_) {
+    if (!wave_.is_running()) {
+      wave_.start_wave({.collects_results = true, .asks_only_root = true});
+    }
+    return;
+  }
+  // R290: the reports precede the wave that starts now, like an earlier wave.
+  const std::optional<TransferCounters> reported_counters = idle_reporter_.take_balanced_counters();
+  if (reported_counters && reported_counters != previous_counters_) {
+    context_.trace_branch("wave_confirms_reports");
+    previous_counters_ = reported_counters;
+  } else if (wave_.is_running() || (!has_completed_wave_ && !context_.is_due(wave_start_time_))) {
+    return;
+  }
+  // Results are collected only when this wave can be the last, that is, after balanced counters.
+  const bool is_balanced =
+      previous_counters_ && previous_counters_->sent_count == previous_counters_->received_count;
+  if (is_balanced) {
+    is_deferring_views_ = true;
+    coordinator_.defer_views();
+  }
+  wave_.start_wave({.collects_results = is_balanced, .asks_only_root = false});
 }
 
 /// Each view cancels the wave, so a stream of joins could hide the end of a phase. The end is likely while
@@ -144,6 +171,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
 
 // R37: a result commits with the removal of its task. Without one, the task is on another node.
 void TerminationDetector::on_root_answer(Summary summary) {
+  must_ask_root_ = false;
   if (summary.results.empty() || summary.results.front().empty()) {
     return context_.trace_branch("single_task_not_at_root");
   }
@@ -160,7 +188,7 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
   summary.statistics.merge(context_.get_view().deleted_totals.statistics);
   const TransferCounters& counters = summary.counters;
   const bool is_first_wave = !std::exchange(has_completed_wave_, true);
-  if (!is_first_wave && query.collects_results) {
+  if (std::exchange(is_deferring_views_, false)) {
     coordinator_.resume_views();
   }
   if (summary.shard_count != context_.get_view().count_task_shards()) {
@@ -184,7 +212,6 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
   } else if (summary.omits_results && !context_.get_view().is_phase_complete) {
     // R18: a collection outlives views, and any later view could make a result move past it.
     is_complete_ = true;
-    final_counters_ = counters;
     coordinator_.propose_phase_completion();
   } else {
     is_complete_ = true;
@@ -248,7 +275,6 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
                                   .solutions = summary.solutions,
                                   .are_solutions_verified = solutions_.is_file_verified()});
   } else {
-    final_counters_ = previous_counters_;
     const std::uint64_t index = context_.get_view().phase.index + 1;
     coordinator_.propose_phase(
         {.index = index, .input = *handle, .is_input_shared = application_.is_input_shared(index)});

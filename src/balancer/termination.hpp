@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "balancer/idle_reporter.hpp"
 #include "balancer/result_collector.hpp"
 #include "membership/coordinator.hpp"
 #include "tasks/task_service.hpp"
@@ -36,6 +37,7 @@ class TerminationDetector {
   void on_wave_complete(const Query& query, Summary summary);
 
  private:
+  void poll_waves();
   void defer_views_while_idle();
   void on_root_answer(Summary summary);
   std::optional<PhaseOutcome> poll_phase_outcome(const Summary& summary);
@@ -50,13 +52,15 @@ class TerminationDetector {
   PhaseValues& phase_values_;
   const Application& application_;
   TreeWave<TerminationDetector> wave_;
+  IdleReporter idle_reporter_;
   ResultCollector collector_;
   std::optional<TransferCounters> previous_counters_;
-  /// Of the phase that has just ended. They serve as the first wave of the next, since counters only grow.
-  std::optional<TransferCounters> final_counters_;
+  std::uint64_t phase_index_ = 0;
+  Time wave_start_time_{};           ///< Until then, only balanced counters start a wave.
+  bool is_deferring_views_ = false;  ///< For the running wave.
   Time idle_start_time_ = never;
-  bool has_deferred_views_ = false;  ///< In this epoch, because of `idle_start_time_`.
-  bool must_ask_root_ = false;
+  bool has_deferred_views_ = false;       ///< In this epoch, because of `idle_start_time_`.
+  bool must_ask_root_ = false;            ///< Until the root has answered.
   bool has_completed_wave_ = false;       ///< In this epoch.
   std::optional<Summary> final_summary_;  ///< Of this epoch's successful wave, until its outcome is proposed.
   /// Outlives the epoch, because a report may take longer than the time between two views.

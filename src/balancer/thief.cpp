@@ -41,6 +41,17 @@ void Thief::on_view() {
   std::erase_if(requests_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
 }
 
+void Thief::await_share(bool has_single_task) {
+  const Duration max_duration = context_.get_settings().get_retry_interval();
+  const auto dimension_count = static_cast<int>(std::bit_width(context_.get_view().slots.size()));
+  scatter_deadline_ =
+      context_.get_time() +
+      (has_single_task ? max_duration : std::min<Duration>(dimension_count * steal_latency_, max_duration));
+  state_ = AwaitingShare{};
+  lifelines_.clear_registrations();
+  requests_.clear();
+}
+
 void Thief::poll(const std::vector<Supply>& supplies, std::optional<std::uint8_t> unserved_hop_count) {
   for (const Supply& supply : supplies) {
     record_supply(supply);
@@ -51,6 +62,12 @@ void Thief::poll(const std::vector<Supply>& supplies, std::optional<std::uint8_t
   if (node_count < 2) {
     workers_.set_low_watermark(0);
     return;
+  }
+  if (std::holds_alternative<AwaitingShare>(state_)) {
+    if (!context_.is_due(scatter_deadline_)) {
+      return;
+    }
+    state_ = Supplied{};
   }
   const std::uint64_t pending_size = workers_.get_pending_size();
   const std::uint64_t watermark = get_watermark();
@@ -83,8 +100,17 @@ void Thief::poll(const std::vector<Supply>& supplies, std::optional<std::uint8_t
   }
 }
 
+void Thief::record_transfer() {
+  if (std::holds_alternative<AwaitingShare>(state_)) {
+    state_ = Supplied{};
+  }
+}
+
 void Thief::record_supply(const Supply& supply) {
-  state_ = Supplied{};
+  // No other node has a task before the one with the root chunk has passed some on.
+  if (supply.sender != NodeId::none || !std::holds_alternative<AwaitingShare>(state_)) {
+    state_ = Supplied{};
+  }
   joiner_retry_count_ = 0;
   lifelines_.record_transfer(supply.sender);
   victims_.record_contact(supply.sender);

@@ -33,11 +33,20 @@ class Thief {
   /// The requests for idle workers have failed. While they need work, it is registered on its lifelines.
   struct Waiting {};
 
-  using State = std::variant<Supplied, Stealing, RunningDown, Waiting>;
+  /// A phase has just begun, and another node is to send a share without a request.
+  struct AwaitingShare {};
+
+  using State = std::variant<Supplied, Stealing, RunningDown, Waiting, AwaitingShare>;
 
   Thief(MemberContext& context, Messenger& messenger, Workers& workers);
 
   void on_view();
+
+  /// Follows on_view() if the view begins a phase. All requests and registrations lapse.
+  void await_share(bool has_single_task);
+
+  /// Until this time, nodes pass on shares of the phase without a request.
+  [[nodiscard]] Time get_scatter_deadline() const { return scatter_deadline_; }
 
   /// Requires that the workers can exchange chunks. For `unserved_hop_count`, see
   /// Victim::find_unserved_hop_count.
@@ -45,6 +54,9 @@ class Thief {
 
   /// Records that `node` is short of work itself.
   void record_request(NodeId node) { victims_.record_contact(node); }
+
+  /// Records that this node has given chunks to another.
+  void record_transfer();
 
   [[nodiscard]] const State& get_state() const { return state_; }
 
@@ -94,6 +106,7 @@ class Thief {
   std::uint64_t phase_index_ = 0;
   Time phase_start_time_;  ///< On this node.
   Time order_request_time_{};
+  Time scatter_deadline_{};
 };
 
 }  // namespace lifeline::detail

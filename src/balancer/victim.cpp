@@ -1,5 +1,7 @@
 #include "balancer/victim.hpp"
 
+#include "topology/topology.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -26,21 +28,48 @@ void Victim::on_view() {
   });
 }
 
-void Victim::on_steal_request(const Sender& sender, const StealRequest& request) {
-  ++request_count_;
-  const Member* member = context_.get_view().find_member(sender.id);
-  if (member == nullptr || !member->is_working()) {
-    return;
+void Victim::begin_scatter() {
+  phase_epoch_ = context_.get_view().epoch;
+  thieves_.clear();
+  scatter_targets_ = get_scatter_targets(context_.get_view(), context_.get_self());
+}
+
+// A split halves a bag, which is the share of the target with the largest subtree.
+void Victim::poll_scatter() {
+  if (context_.get_time() >= own_thief_.get_scatter_deadline()) {
+    scatter_targets_.clear();
+    for (WaitingThief& thief : thieves_) {
+      thief.is_scatter_target = false;
+    }
   }
-  auto thief = std::ranges::find(thieves_, sender.id, &WaitingThief::node);
+  while (!scatter_targets_.empty() && std::ranges::none_of(thieves_, &WaitingThief::is_scatter_target)) {
+    const Member* member = context_.get_view().find_member(scatter_targets_.front());
+    scatter_targets_.erase(scatter_targets_.begin());
+    if (member != nullptr && member->is_working()) {
+      add_thief(*member).is_scatter_target = true;
+    }
+  }
+}
+
+Victim::WaitingThief& Victim::add_thief(const Member& member) {
   if (thieves_.empty()) {
     serve_time_ = never;
   }
-  if (thief == thieves_.end()) {
-    thief = thieves_.insert(
-        thief,
-        {.node = sender.id, .shard = member->task_shard, .worker_count = member->process.worker_count});
+  const auto thief = std::ranges::find(thieves_, member.id, &WaitingThief::node);
+  return thief != thieves_.end()
+             ? *thief
+             : thieves_.emplace_back(WaitingThief{.node = member.id,
+                                                  .shard = member.task_shard,
+                                                  .worker_count = member.process.worker_count});
+}
+
+void Victim::on_steal_request(const Sender& sender, const StealRequest& request) {
+  ++request_count_;
+  const Member* member = context_.get_view().find_member(sender.id);
+  if (member == nullptr || !member->is_working() || sender.epoch < phase_epoch_) {
+    return;
   }
+  WaitingThief* const thief = &add_thief(*member);
   own_thief_.record_request(sender.id);
   thief->hop_count = request.hop_count;
   thief->load = request.thief_load;
@@ -90,6 +119,7 @@ void Victim::serve_thieves_from(const std::function<bool(ShardId)>& send_tasks) 
 }
 
 void Victim::poll() {
+  poll_scatter();
   if (!thieves_.empty()) {
     const std::uint64_t pending_size = workers_.get_pending_size();
     refuse_requests(pending_size, [&](const WaitingThief& thief) {
@@ -113,6 +143,7 @@ void Victim::poll() {
       return !can_send || load.needs_work || (serve_time_ == never && context_.is_due(thief.refusal_time));
     });
   }
+  poll_scatter();
   const std::uint32_t waiting_worker_count = tasks_.is_working() ? count_waiting_workers() : 0;
   if (requested_worker_count_ != waiting_worker_count) {
     requested_worker_count_ = waiting_worker_count;
@@ -127,9 +158,10 @@ void Victim::serve_thieves(std::uint64_t pending_size) {
   std::uint32_t waiting_worker_count = count_waiting_workers();
   for (const WaitingThief& thief : thieves_) {
     const std::uint64_t surplus = pending_size - std::min(pending_size, thief.load);
-    std::vector<Chunk> chunks = workers_.withdraw_chunks({.thief_worker_count = thief.worker_count,
-                                                          .waiting_worker_count = waiting_worker_count,
-                                                          .target_size = surplus / share_divisor});
+    std::vector<Chunk> chunks =
+        workers_.withdraw_chunks({.thief_worker_count = thief.worker_count,
+                                  .waiting_worker_count = waiting_worker_count,
+                                  .target_size = surplus / (thief.is_scatter_target ? 2 : share_divisor)});
     if (chunks.empty()) {
       break;
     }
@@ -140,6 +172,8 @@ void Victim::serve_thieves(std::uint64_t pending_size) {
     thieves_.erase(thieves_.begin(), thieves_.begin() + std::ssize(transfers));
     transfer_count_ += transfers.size();
     tasks_.send_chunks(std::move(transfers), pending_size);
+    own_thief_.record_transfer();
+    context_.wake_at(scatter_targets_.empty() ? never : context_.get_time());
   }
 }
 
@@ -152,7 +186,7 @@ void Victim::refuse_requests(std::uint64_t pending_size, const Predicate& must_r
     }
   }
   std::erase_if(thieves_, [](const WaitingThief& thief) {
-    return thief.relay_time == never && thief.refusal_time == never;
+    return thief.relay_time == never && thief.refusal_time == never && !thief.is_scatter_target;
   });
 }
 

@@ -18,6 +18,10 @@ class Victim {
 
   void on_view();
 
+  /// Follows on_view() if the view begins a phase. Every node is idle, so instead of the waiting thieves,
+  /// each scatter target in turn gets half of this node's tasks.
+  void begin_scatter();
+
   /// Precedes poll(). Calls `send_tasks` with the task shard of each thief, until that has no tasks to send.
   void serve_thieves_from(const std::function<bool(ShardId)>& send_tasks);
 
@@ -39,10 +43,14 @@ class Victim {
     std::uint64_t min_victim_load = 0;  ///< Of its random request.
     Time relay_time = never;  ///< While a lifeline request is unanswered, the time from which it is relayed.
     Time refusal_time = never;  ///< While a random request is unanswered, the time at which it lapses.
+    bool is_scatter_target = false;
   };
 
   void on_steal_request(const Sender& sender, const StealRequest& request);
   void on_earlier_chunk_request(const Sender& sender, const EarlierChunkRequest& request);
+  /// Requires a working member.
+  WaitingThief& add_thief(const Member& member);
+  void poll_scatter();
   void serve_thieves(std::uint64_t pending_size);
   template <typename Predicate>
   void refuse_requests(std::uint64_t pending_size, const Predicate& must_refuse);
@@ -53,8 +61,10 @@ class Victim {
   TaskService& tasks_;
   Workers& workers_;
   Thief& own_thief_;
-  std::vector<WaitingThief> thieves_;  ///< Within one hop count, in order of arrival.
-  Time serve_time_ = never;            ///< While chunks are collected for the thieves, the time to stop that.
+  std::vector<WaitingThief> thieves_;    ///< Within one hop count, in order of arrival.
+  std::vector<NodeId> scatter_targets_;  ///< Those that are not yet in `thieves_`.
+  Epoch phase_epoch_ = 0;                ///< Of begin_scatter().
+  Time serve_time_ = never;  ///< While chunks are collected for the thieves, the time to stop that.
   /// The argument of Workers::request_chunks. Empty if a reset of the workers may have cancelled it.
   std::optional<std::uint32_t> requested_worker_count_;
   std::uint64_t request_count_ = 0;

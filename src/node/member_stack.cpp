@@ -41,6 +41,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
                          ReplicaStore& replicas, ProcessValues& values, NodeId self, ViewPointer view,
                          std::uint64_t random_seed)
     : workers_(*dependencies.workers),
+      application_(*dependencies.application),
+      phase_index_(view->phase.index),
       context_(*dependencies.environment, job, self, std::move(view), random_seed),
       messenger_(context_),
       planner_(job.settings.replica_count, job.settings.object_shard_count),
@@ -97,6 +99,10 @@ Neighborhood MemberStack::on_view() {
   tasks_.on_view();
   thief_.on_view();
   victim_.on_view();
+  if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
+    thief_.await_share(application_.has_single_task(view.phase.index));
+    victim_.begin_scatter();
+  }
   termination_.on_view(tree);
   deleter_.on_view(tree);
   timeline_.on_view(tree);

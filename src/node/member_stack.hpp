@@ -77,6 +77,8 @@ class MemberStack {
   void poll_speed(Report& report);
 
   Workers& workers_;
+  const Application& application_;
+  std::uint64_t phase_index_;
   MemberContext context_;
   Messenger messenger_;
   Planner planner_;

@@ -427,10 +427,22 @@ bool TaskService::is_shard_empty(const Primary& primary) const {
          !get_task_machine(primary).get_result().has_value(phase_index_);
 }
 
-std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
+std::optional<IdleSummary> TaskService::count_transfers_if_idle() const {
   const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
   const auto is_idle = [this](const Primary* primary) { return is_shard_idle(*primary); };
   if (objects_.blocks_completion() || !std::ranges::all_of(primaries, is_idle) || !spawns_.is_idle()) {
+    return std::nullopt;
+  }
+  IdleSummary summary{.shard_count = primaries.size(), .counters = spawns_.sum_counters()};
+  for (const Primary* primary : primaries) {
+    summary.counters.merge(get_task_machine(*primary).get_summary().totals.counters);
+  }
+  return summary;
+}
+
+std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
+  std::optional<IdleSummary> idle_summary = count_transfers_if_idle();
+  if (!idle_summary) {
     return std::nullopt;
   }
   if (active_ != nullptr) {
@@ -440,13 +452,11 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     idle_statistics_.merge(progress.statistics);
     own_statistics_.merge(progress.statistics);
   }
-  IdleSummary summary{.shard_count = primaries.size(),
-                      .counters = spawns_.sum_counters(),
-                      .statistics = idle_statistics_,
-                      .provisional_read = objects_.get_home().describe_provisional_read()};
-  for (const Primary* primary : primaries) {
+  IdleSummary summary = std::move(*idle_summary);
+  summary.statistics = idle_statistics_;
+  summary.provisional_read = objects_.get_home().describe_provisional_read();
+  for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     TaskMachine& machine = get_task_machine(*primary);
-    summary.counters.merge(machine.get_summary().totals.counters);
     summary.statistics.merge(machine.get_summary().totals.statistics);
     summary.solutions.merge(machine.get_solutions().get_layout().digest.value_or(SolutionDigest{}));
     if (includes_results) {

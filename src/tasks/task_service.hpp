@@ -96,6 +96,9 @@ class TaskService {
   /// Returns nothing unless every task shard of which this node is primary is idle and fully committed.
   std::optional<IdleSummary> summarize_if_idle(bool includes_results);
 
+  /// Like summarize_if_idle(), but fills only `shard_count` and `counters`.
+  [[nodiscard]] std::optional<IdleSummary> count_transfers_if_idle() const;
+
   [[nodiscard]] std::uint64_t get_received_transfer_count() const { return received_transfer_count_; }
   [[nodiscard]] const WorkStatistics& get_own_statistics() const { return own_statistics_; }
   [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;

@@ -18,6 +18,10 @@ struct TreePosition {
 NodeId get_tree_root(const View& view);
 TreePosition get_tree_position(const View& view, NodeId node);
 
+/// Returns the nodes that get their first tasks of a phase from `node`: its children in the binomial tree of
+/// the hypercube. Each has about as many descendants as `node` and all later ones together.
+std::vector<NodeId> get_scatter_targets(const View& view, NodeId node);
+
 /// Returns the nodes at which `node` registers when it is idle. The relation is symmetric.
 std::vector<NodeId> get_lifelines(const View& view, NodeId node, LifelineGraph graph);
 

@@ -67,6 +67,7 @@ enum class MessageType : std::uint8_t {
   speculative_transfer,
   bound_wave_request,
   bound_wave_reply,
+  idle_report,
   // node
   timeline_request = 80,
   timeline_reply,

@@ -26,7 +26,7 @@ std::string get_message_name(MessageType type) {
       {MessageType::steal_request,
        {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request",
         "result_request", "result_reply", "deletion_wave_request", "deletion_wave_reply",
-        "speculative_transfer", "bound_wave_request", "bound_wave_reply"}},
+        "speculative_transfer", "bound_wave_request", "bound_wave_reply", "idle_report"}},
       {MessageType::timeline_request, {"timeline_request", "timeline_reply"}},
       {MessageType::value_request,
        {"value_request", "value_status", "value_pieces", "output_request", "output_reply", "result_query",
