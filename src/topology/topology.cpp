@@ -12,9 +12,6 @@ namespace {
 
 constexpr std::uint64_t ring_count = 4;
 
-/// A hop takes about as long as sending this many packets (journal/round-latency.md).
-constexpr std::size_t tree_fan_out = 6;
-
 /// Members without work are leaves of the tree while there are at most this many for each working member.
 constexpr std::size_t max_leaves_per_slot = 4;
 
@@ -22,8 +19,8 @@ bool has_leaf_members(const View& view) {
   return view.members.size() <= view.slots.size() * (1 + max_leaves_per_slot);
 }
 
-/// The members of the tree, level by level: the working ones by slot, and then the others unless they are
-/// leaves.
+/// The members of the binomial tree: the working ones by slot, whose edges are hypercube edges, and then the
+/// others unless they are leaves.
 std::vector<NodeId> get_tree_order(const View& view) {
   std::vector<NodeId> order = view.slots;
   if (!has_leaf_members(view)) {
@@ -66,6 +63,14 @@ std::map<NodeId, NodeId> get_leaf_parents(const View& view) {
 
 std::size_t find_index(const std::vector<NodeId>& nodes, NodeId node) {
   return static_cast<std::size_t>(std::ranges::find(nodes, node) - nodes.begin());
+}
+
+std::vector<NodeId> list_binomial_children(const std::vector<NodeId>& nodes, std::size_t index) {
+  std::vector<NodeId> children;
+  for (std::size_t bit = std::bit_ceil(index + 1); index + bit < nodes.size(); bit <<= 1U) {
+    children.push_back(nodes[index + bit]);
+  }
+  return children;
 }
 
 std::vector<NodeId> get_hypercube_neighbors(const std::vector<NodeId>& slots, std::size_t index) {
@@ -111,22 +116,14 @@ TreePosition get_tree_position(const View& view, NodeId node) {
     return position;
   }
   if (index > 0) {
-    position.parent = order[(index - 1) / tree_fan_out];
+    position.parent = order[index - std::bit_floor(index)];
   }
-  const std::size_t first_child = (index * tree_fan_out) + 1;
-  for (std::size_t child = first_child; child < std::min(first_child + tree_fan_out, order.size()); ++child) {
-    position.children.push_back(order[child]);
-  }
+  std::ranges::copy(list_binomial_children(order, index), std::back_inserter(position.children));
   return position;
 }
 
 std::vector<NodeId> get_scatter_targets(const View& view, NodeId node) {
-  const std::size_t index = find_index(view.slots, node);
-  std::vector<NodeId> targets;
-  for (std::size_t bit = std::bit_ceil(index + 1); index + bit < view.slots.size(); bit <<= 1U) {
-    targets.push_back(view.slots[index + bit]);
-  }
-  return targets;
+  return list_binomial_children(view.slots, find_index(view.slots, node));
 }
 
 std::vector<NodeId> get_lifelines(const View& view, NodeId node, LifelineGraph graph) {
