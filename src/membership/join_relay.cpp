@@ -3,6 +3,16 @@
 #include "membership/joiner.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Has the encoding of a JoinAcceptance.
+struct UrgentJoinAcceptance {
+  static constexpr MessageType type = JoinAcceptance::type;
+  static constexpr Lane lane = Lane::control;
+  JoinAcceptance acceptance;
+};
+
+}  // namespace
 
 JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter)
     : context_(context), messenger_(messenger), reporter_(reporter) {
@@ -40,7 +50,14 @@ void JoinRelay::send_acceptance(const Address& address) {
   if (acceptance.job.problem_id) {
     acceptance.job.problem = {};
   }
-  messenger_.reply(Sender{.address = address}, acceptance);
+  // An evicted process keeps its address, so its link may still queue seconds of bulk data for its previous
+  // id.
+  if (acceptance.view.crash_count > 0 &&
+      acceptance.view.members.size() <= context_.get_settings().max_direct_reporter_count) {
+    messenger_.reply(Sender{.address = address}, UrgentJoinAcceptance{std::move(acceptance)});
+  } else {
+    messenger_.reply(Sender{.address = address}, acceptance);
+  }
 }
 
 void JoinRelay::track_joins(const std::vector<ProcessInfo>& joins) {
