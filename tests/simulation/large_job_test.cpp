@@ -98,8 +98,26 @@ TEST_P(LargeJob, DeferredUpdatesApplyOnceThroughTheCrashOfARelay) {
 TEST_P(LargeJob, ReadsOfTasksContactNoBackup) {
   get_settings().workload.uses_objects = true;
   start_run(node_count, 6s);
+  const auto start_reads = [this] {
+    for (Process* process : get_cluster().get_live_processes()) {
+      const CallPointer call = make_call({.address = make_named_address("incumbent")}, 0, Opcode::read, {});
+      call->is_read_only = true;
+      process->get_objects().get_access().start_call(call, false);
+    }
+  };
+  start_reads();
   EXPECT_THAT(record_peers({MessageType::object_request}, 1s), testing::Not(testing::IsEmpty()));
+  start_reads();
   EXPECT_THAT(record_peers({MessageType::term_query}, 2s), testing::IsEmpty());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, ProposalsAndTheirRepliesTakeTwoHops) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  wait_for_second_hop(MessageType::object_request);
+  wait_for_second_hop(MessageType::object_reply);
+  EXPECT_THAT(record_peers({MessageType::object_request, MessageType::object_reply}, 2s), testing::IsEmpty());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

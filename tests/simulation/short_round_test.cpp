@@ -1,10 +1,28 @@
-// Phases with a single task, which end without a wave.
+// How a phase begins and ends in few messages.
 #include "scenario.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
 
-using ShortRounds = Scenario;
+class ShortRounds : public Scenario {
+ protected:
+  static constexpr std::uint32_t node_count = 12;
+
+  /// Each phase has about 100 ms of work for each worker.
+  void start_short_phases() {
+    get_settings().workload = {
+        .phase_task_counts = std::vector<std::uint64_t>(50, 100 * node_count * ProcessSpec().worker_count),
+        .task_duration = 1ms};
+    start_nodes(node_count);
+    wait_for_phases(1);
+  }
+
+  void wait_for_phases(std::uint64_t phase_count) {
+    const std::uint64_t phase_index = get_view().phase.index + phase_count;
+    wait_until([&] { return get_view().phase.index >= phase_index; });
+  }
+};
 
 TEST_P(ShortRounds, R37OnlyTheLastPhaseNeedsAWave) {
   get_settings().workload = {.phase_task_counts = std::vector<std::uint64_t>(40, 1), .task_duration = 200ms};
@@ -27,6 +45,39 @@ TEST_P(ShortRounds, R37PhaseWaitsForATaskThatHasLeftTheRoot) {
     wait_until([&] { return get_view().phase.index > phase_index; });
   }
   EXPECT_GT(count_branch("single_task_not_at_root"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ShortRounds, PhaseBeginsWithATransferToEachScatterTargetInTurn) {
+  start_short_phases();
+  const NodeId root = get_tree_root(get_view());
+  for (const NodeId target : get_scatter_targets(get_view(), root)) {
+    const Packet transfer = wait_for_packet([root](const Packet& packet) {
+      return packet.get_type() == MessageType::speculative_transfer && read_header(packet).sender == root;
+    });
+    EXPECT_EQ(read_header(transfer).recipient, target);
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ShortRounds, R290OneWaveConfirmsTheReportsOfIdleNodes) {
+  constexpr std::uint64_t phase_count = 10;
+  start_short_phases();
+  const auto reply_count = std::make_shared<std::uint64_t>();
+  get_cluster().get_network().add_interceptor([reply_count](const Packet& packet) {
+    *reply_count += packet.get_type() == MessageType::wave_reply ? 1 : 0;
+  });
+  wait_for_phases(phase_count);
+  EXPECT_GE(*reply_count, phase_count * (node_count - 1));
+  EXPECT_LT(*reply_count, phase_count * node_count * 3 / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ShortRounds, R290PhasesEndAlthoughAllReportsAreLost) {
+  start_short_phases();
+  get_cluster().get_network().add_interceptor(
+      [](Packet& packet) { packet.is_dropped |= packet.get_type() == MessageType::idle_report; });
+  wait_for_phases(3);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

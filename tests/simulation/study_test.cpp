@@ -62,6 +62,26 @@ TEST(Study, TreeIsSearchedExactlyUnderFaults) {
             RunStatus::finished);
 }
 
+TEST(Study, RoundsWithARecordKeepAFifthOfTheTimeOf100SlowNodes) {
+  constexpr std::uint32_t node_count = 100;
+  constexpr int tasks_per_node = 200;
+  const RoundSettings rounds{.round_count = 8};
+  const StudySettings settings{
+      .cluster = {.workload = {.phase_task_counts =
+                                   rounds.list_task_counts(std::uint64_t{node_count} * tasks_per_node),
+                               .has_set_up_phases = true},
+                  .rounds = rounds,
+                  .network = {.minimum_delay = 1ms, .maximum_jitter = 1ms, .message_cpu_time = 250us}},
+      .initial_node_count = node_count,
+      .worker_count = 1};
+  std::ostringstream output;
+  const StudyResult result = run_study(settings, output);
+  const Duration work_time = tasks_per_node * settings.cluster.workload.task_duration;
+  EXPECT_EQ(result.status, RunStatus::finished);
+  EXPECT_GT(result.round_duration, work_time);
+  EXPECT_LT(result.round_duration, 5 * work_time);
+}
+
 TEST(Study, PausedTimeCountsAsGranted) {
   const StudyResult result = run_schedule("1s pause all for=10s", 8, 10s);
   EXPECT_EQ(result.status, RunStatus::finished);
