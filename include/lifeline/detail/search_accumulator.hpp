@@ -40,11 +40,18 @@ consteval bool has_only_builtin_reducers() {
   }
 }
 
+/// A constant expression unless a member initializer runs user code.
+template <typename T>
+constexpr bool construct_value() {
+  [[maybe_unused]] const T value{};
+  return true;
+}
+
 /// A small result whose construction, merges, encoding and destruction run no user code.
 template <typename T>
 concept BuiltinResult =
     sizeof(T) <= 4096 && std::is_trivially_copyable_v<T> && has_only_builtin_reducers<T>() &&
-    requires { typename std::bool_constant<(static_cast<void>(T()), true)>; };
+    requires { typename std::bool_constant<construct_value<T>()>; };
 
 template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {

@@ -32,6 +32,24 @@ static_assert(!FlattenableContainer<std::multiset<int>> &&
               !FlattenableContainer<std::set<int, bool (*)(int, int)>>);
 static_assert(!Combinable<BareNumbers> && !Combinable<std::vector<int>> && !Combinable<bool>);
 
+struct Counts {
+  Sum128 count;
+  std::array<Minimum<double>, 2> minima;
+};
+
+struct CountsWithCombine : Sum<> {
+  void combine(const CountsWithCombine& other) { value |= other.value; }
+};
+
+struct CountsWithInitializer {
+  Sum<> count{std::thread::hardware_concurrency()};
+};
+
+static_assert(BuiltinResult<std::uint64_t> && BuiltinResult<Counts> && BuiltinResult<WrappingSum<>>);
+static_assert(!BuiltinResult<Summary> && !BuiltinResult<CountsWithCombine> &&
+              !BuiltinResult<std::array<CountsWithCombine, 2>> && !BuiltinResult<CountsWithInitializer> &&
+              !BuiltinResult<std::array<Sum<>, 1000>>);
+
 TEST(Results, CombineByField) {
   Summary target{{1}, {{{5, "a"}}}, {}, {{{-2, 1}, {10, 1}}}, {{"x", {1, 2}}}, {{1, 2}}};
   Summary source{{2}, {{{3, "b"}}}, {}, {{{-2, 4}}}, {{"x", {10, 20}}, {"y", {0, 1}}}, {{1, 2}, {3}}};
