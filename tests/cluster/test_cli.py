@@ -273,6 +273,13 @@ def test_blocked_event_log_delays_neither_the_job_nor_the_exit(cluster):
     assert [event["exit_code"] for event in read_process_log(cluster.job_directory, "exit")] == [0, 0, 0]
 
 
+def test_elapsed_time_omits_the_wait_for_the_start_time(cluster):
+    start_time = time.time() + 2
+    launcher = start_launcher(cluster, 1, "--start-time", start_time, *T1.get_arguments())
+    document = assert_exact_output(launcher, T1)
+    assert 0 < document["statistics"]["elapsed_seconds"] <= time.time() - start_time
+
+
 def test_launchers_on_several_machines_share_one_schedule(cluster):
     """Each loopback address stands for a machine. All initial nodes leave, and one machine never has one."""
     hosts = [f"127.0.0.{index}" for index in range(2, 7)]

@@ -48,14 +48,17 @@ TEST_P(ShortRounds, R37PhaseWaitsForATaskThatHasLeftTheRoot) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(ShortRounds, PhaseBeginsWithATransferToEachScatterTargetInTurn) {
+TEST_P(ShortRounds, PhaseBeginsWithAnUnrequestedTransferToTheLargestSubtree) {
   start_short_phases();
-  const NodeId root = get_tree_root(get_view());
-  for (const NodeId target : get_scatter_targets(get_view(), root)) {
-    const Packet transfer = wait_for_packet([root](const Packet& packet) {
-      return packet.get_type() == MessageType::speculative_transfer && read_header(packet).sender == root;
+  for (int count = 0; count < 5; ++count) {
+    wait_for_phases(1);
+    const Packet packet = wait_for_packet([epoch = get_view().epoch](const Packet& other) {
+      return read_header(other).epoch >= epoch && (other.get_type() == MessageType::speculative_transfer ||
+                                                   other.get_type() == MessageType::steal_request);
     });
-    EXPECT_EQ(read_header(transfer).recipient, target);
+    EXPECT_EQ(packet.get_type(), MessageType::speculative_transfer);
+    EXPECT_EQ(read_header(packet).recipient,
+              get_scatter_targets(get_view(), get_tree_root(get_view())).front());
   }
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
