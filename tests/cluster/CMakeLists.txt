@@ -19,6 +19,8 @@ lifeline_add_program(lifeline-cache-search NO_INSTALL SOURCES cache_search.cpp D
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-derived-search NO_INSTALL SOURCES derived_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(undeclared-search NO_INSTALL SOURCES undeclared_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(interior-pointer-search NO_INSTALL SOURCES interior_pointer_search.cpp
+                     DEPENDS lifeline::lifeline)
 lifeline_add_program(closure-search NO_INSTALL SOURCES closure_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(object-workload-search NO_INSTALL SOURCES object_workload_search.cpp
                      DEPENDS lifeline::lifeline)
