@@ -46,11 +46,6 @@ class TargetSelector {
       kinds_.try_emplace(shard.kind, domains).first->second.total_load +=
           set_size_ * LoadRanking::get_weight(shard);
       change_holder_loads(shard, 1);
-      for (const NodeId replica : shard.replicas) {
-        Holdings& holdings = holdings_[replica];
-        holdings.task_shard_count += shard.kind == ShardKind::tasks ? 1 : 0;
-        holdings.memory.used_bytes += shard.memory_bytes;
-      }
       if (!shard.learners.empty() || shard.replicas.size() > set_size_) {
         mark_moving(shard);
       }
@@ -59,9 +54,6 @@ class TargetSelector {
               domains.find_candidate(shard.loader != NodeId::none ? shard.loader : shard.owner)) {
         usages_[get_index(reserver)].used_bytes += shard.memory_bytes;
       }
-    }
-    for (auto& [id, holdings] : holdings_) {
-      holdings.memory.limit_bytes = make_memory_usage(view.find_member(id)->process).limit_bytes;
     }
   }
 
@@ -78,14 +70,7 @@ class TargetSelector {
       holders.push_back(learner.node);
     }
     const auto first_replica = holders.insert(holders.end(), shard.replicas.begin(), shard.replicas.end());
-    if (!is_balanced(shard) && shard.replicas.size() + shard.learners.size() > set_size_) {
-      // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
-      // forever.
-      std::ranges::stable_sort(first_replica, holders.end(), {}, [this](NodeId id) {
-        const Holdings& holdings = holdings_.at(id);
-        return std::pair(holdings.memory.get_pressure(), holdings.task_shard_count);
-      });
-    } else if (is_balanced(shard) && !shard.replicas.empty()) {
+    if (!shard.replicas.empty()) {
       std::reverse(first_replica + 1, holders.end());  // See list_surplus_backups_first.
     }
     change_holder_loads(shard, -1);
@@ -110,7 +95,7 @@ class TargetSelector {
       const bool is_too_full =
           usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
       if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty() ||
-          (is_balanced(shard) && holder->id == shard.get_primary())) {
+          holder->id == shard.get_primary()) {
         continue;
       }
       Selection others = target;
@@ -201,11 +186,6 @@ class TargetSelector {
 
     LoadRanking ranking;  ///< Of the target sets, and of the holders of pool shards that have none yet.
     std::uint64_t total_load = 0;  ///< Once all target sets are complete.
-  };
-
-  struct Holdings {
-    std::size_t task_shard_count = 0;
-    MemoryUsage memory;
   };
 
   [[nodiscard]] std::size_t get_index(const Candidate* candidate) const {
@@ -407,7 +387,6 @@ class TargetSelector {
   /// holder at its end, so concurrent moves between members under memory pressure could undo each other for
   /// ever.
   std::set<NodeId> moving_nodes_;
-  std::unordered_map<NodeId, Holdings> holdings_;  ///< In-sync replicas before this plan.
 };
 
 /// Makes the missing members of `target` learners.
@@ -431,8 +410,8 @@ void release_evicted_replicas(ShardConfig& shard, bool is_saving_leave_snapshot)
   }
 }
 
-/// Records which backups of a balanced shard its learners replace. Many of them move at once, so a choice by
-/// the loads at the end of a move could drop the new replica, again and again.
+/// Records which backups the learners replace. A later plan that chose again, by the loads of its own time,
+/// could drop the learner or the new replica, and the plan after it would repeat the move.
 void list_surplus_backups_first(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
   if (!shard.learners.empty()) {
     std::stable_partition(shard.replicas.begin() + 1, shard.replicas.end(),
@@ -575,9 +554,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
   // A shard whose copies wait has kept its surplus replicas, and gets its learners from a later plan.
   order_copies(view, replica_count, !keeps_replicas);
   for (std::size_t index = 0; index < view.shards.size(); ++index) {
-    if (selector.is_balanced(view.shards[index])) {
-      list_surplus_backups_first(view.shards[index], targets[index], domains);
-    }
+    list_surplus_backups_first(view.shards[index], targets[index], domains);
   }
 }
 
