@@ -100,7 +100,8 @@ std::vector<ElfFile::Variable> ElfFile::list_writable_variables() const {
   visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
     if (ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && symbol.st_shndx < sections_.size() &&
         (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
-      variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size});
+      variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size,
+                           ELF64_ST_BIND(symbol.st_info) == STB_LOCAL});
     }
   });
   return variables;

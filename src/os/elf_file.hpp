@@ -22,6 +22,7 @@ class ElfFile {
     std::string name;
     std::uintptr_t address = 0;  ///< Relative to the load address.
     std::size_t size = 0;
+    bool is_local = false;
   };
 
   /// Throws std::system_error.

@@ -1,6 +1,7 @@
 #include "os/static_variables.hpp"
 
 #include <dlfcn.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -15,14 +16,24 @@
 namespace lifeline::detail {
 namespace {
 
-/// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
-bool is_runtime_variable(std::string_view name) {
+/// A name alone does not identify it, because OpenSSL has local variables with names such as `m` and `data`.
+bool is_archive_variable(const ElfFile::Variable& variable) {
   static const std::initializer_list<std::string_view> archive_variable_list{
 #include "archive_variables.inc"
   };
   static const std::unordered_set archive_variables(archive_variable_list);
-  if (archive_variables.contains(name.substr(0, name.find('.'))) ||
-      name.find("@GLIBC") != std::string_view::npos || name.ends_with("$got")) {
+  const auto is_listed = [&](std::string_view binding) {
+    return archive_variables.contains(fmt::format("{:016x} {} {}", variable.size, binding, variable.name));
+  };
+  // The linker makes a hidden global variable local.
+  return is_listed("global") || (variable.is_local && is_listed("local"));
+}
+
+/// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
+bool is_runtime_variable(const ElfFile::Variable& variable) {
+  std::string_view name = variable.name;
+  if (is_archive_variable(variable) || name.find("@GLIBC") != std::string_view::npos ||
+      name.ends_with("$got") || name == "_GLOBAL_OFFSET_TABLE_") {
     return true;
   }
   if (!name.starts_with("_Z")) {
@@ -56,7 +67,7 @@ std::optional<StaticVariables> StaticVariables::record_values() {
   }
   for (const ProgramObject& object : objects) {
     for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
-      if (!is_runtime_variable(variable.name)) {
+      if (!is_runtime_variable(variable)) {
         // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
         const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
                                variable.size);

@@ -25,6 +25,10 @@ def test_error_names_the_static_variable(cluster, storage):
     assert_declaration_is_required(cluster.start_node(storage), f"{storage}_weight")
 
 
+def test_variable_with_the_name_of_one_in_a_dependency_is_checked(cluster):
+    assert_declaration_is_required(cluster.start_node("namesake"), "`stopped`")
+
+
 @pytest.mark.parametrize("command", ["sequential", "check", "run"])
 def test_every_command_requires_the_declaration(cluster, command):
     assert_declaration_is_required(cluster.run_process(cluster.program, command, "global"), "`global_weight`")

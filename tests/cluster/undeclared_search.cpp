@@ -13,6 +13,7 @@
 
 // NOLINTBEGIN(*-avoid-non-const-global-variables, misc-use-internal-linkage, cert-err58-cpp)
 int global_weight = 0;
+int stopped = 0;  // libcrypto has a local variable of this name and size.
 
 namespace {
 
@@ -36,7 +37,8 @@ struct WeightSum {
   int field_weight = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("storage", "field, global, internal, member, local, heap, mapped or nested", storage);
+    arguments.add("storage", "field, global, internal, member, local, heap, mapped, nested or namesake",
+                  storage);
   }
 
   [[nodiscard]] int& get_static_weight() const {
@@ -47,8 +49,8 @@ struct WeightSum {
     if (storage == "heap" || storage == "mapped") {
       return storage == "heap" ? heap_weights.front() : mapped_weights.back();
     }
-    if (storage == "nested") {
-      return nested_weights.at(3).front();
+    if (storage == "nested" || storage == "namesake") {
+      return storage == "nested" ? nested_weights.at(3).front() : stopped;
     }
     return storage == "member" ? member_weight : local_weight;
   }
