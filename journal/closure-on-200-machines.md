@@ -71,3 +71,11 @@ ranges overlap. Position-independent code is an unmeasured suspect.
 | Closure of 10^8 states, 4 × 4 | 4.32 (4.30 to 4.47) | 4.55 (4.34 to 4.73) |
 | The same, 2 × 16 | 6.33 (5.98 to 6.49) | 6.55 (6.42 to 6.92) |
 | 500 rounds, 4 × 4 | 5.00 (4.92 to 5.25) | 5.36 (5.22 to 5.79) |
+
+## The fourth question
+
+Checkpoints of a saturated closure now stay current, and a new phase's tasks are scattered along the tree. One host has too few cores to time either. On 200 machines:
+
+1. Does the closure with churn finish again?
+2. How long does a round take, empty and with 55 ms of work for each worker, and what do the short branch-and-bound searches gain?
+3. Does a search with a lookup table stay exact under churn, without an eviction?
