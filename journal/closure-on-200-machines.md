@@ -79,3 +79,20 @@ Checkpoints of a saturated closure now stay current, and a new phase's tasks are
 1. Does the closure with churn finish again?
 2. How long does a round take, empty and with 55 ms of work for each worker, and what do the short branch-and-bound searches gain?
 3. Does a search with a lookup table stay exact under churn, without an eviction?
+
+## The fourth answer, shortly before 596b605
+
+Single runs. The build lacked the last small commits of the work on rounds. No node was evicted, and no leaver was killed. The bushy tree reached 94.3%. The runs on 25 machines were lost, because their start time had
+passed on the machines' clocks.
+
+| Run | Before | Now |
+|---|---|---|
+| Closure | 25.6 s | 24.1 s |
+| Closure with churn every 10 s | No result in 85 s | 45 s; leaves took 3.6 s in the median, and up to 9.8 s |
+| An empty round | 140 ms | 76 ms |
+| A round with 55 ms of work for each worker | 755 ms: 7% | 313 ms: 17.6% |
+| `golomb_ruler 13` | 2.0 s | 2.0 s |
+| Flow shop ta021 from 3000 | 872 million tasks | 687 million |
+
+The search with a lookup table had no result after 40 s. Its workers waited for objects for 80% of their time, and ran 533,000 of its 786,000 tasks. Its first round inserts 4 million entries in batches of 64
+that spread over all shards, so nearly each entry costs its own packets. That cause is a guess from the timeline, and not traced.

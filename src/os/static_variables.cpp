@@ -16,8 +16,11 @@
 namespace lifeline::detail {
 namespace {
 
-/// A name alone does not identify it, because OpenSSL has local variables with names such as `m` and `data`.
-bool is_archive_variable(const ElfFile::Variable& variable) {
+/// A symbol table lists local variables in link order: the program's, this one, and those of the archives.
+volatile bool link_order_marker = false;  // NOLINT(*-avoid-non-const-global-variables)
+
+/// A name alone does not identify it, because OpenSSL has local variables such as `int base`.
+bool is_archive_variable(const ElfFile::Variable& variable, bool follows_marker) {
   static const std::initializer_list<std::string_view> archive_variable_list{
 #include "archive_variables.inc"
   };
@@ -26,14 +29,13 @@ bool is_archive_variable(const ElfFile::Variable& variable) {
     return archive_variables.contains(fmt::format("{:016x} {} {}", variable.size, binding, variable.name));
   };
   // The linker makes a hidden global variable local.
-  return is_listed("global") || (variable.is_local && is_listed("local"));
+  return is_listed("global") || (variable.is_local && follows_marker && is_listed("local"));
 }
 
 /// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
-bool is_runtime_variable(const ElfFile::Variable& variable) {
-  std::string_view name = variable.name;
-  if (is_archive_variable(variable) || name.find("@GLIBC") != std::string_view::npos ||
-      name.ends_with("$got") || name == "_GLOBAL_OFFSET_TABLE_") {
+bool is_runtime_variable(std::string_view name) {
+  if (name.find("@GLIBC") != std::string_view::npos || name.ends_with("$got") ||
+      name == "_GLOBAL_OFFSET_TABLE_") {
     return true;
   }
   if (!name.starts_with("_Z")) {
@@ -66,8 +68,11 @@ std::optional<StaticVariables> StaticVariables::record_values() {
     return std::nullopt;
   }
   for (const ProgramObject& object : objects) {
+    bool follows_marker = false;
     for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
-      if (!is_runtime_variable(variable)) {
+      follows_marker |=
+          object.load_address + variable.address == reinterpret_cast<std::uintptr_t>(&link_order_marker);
+      if (!is_archive_variable(variable, follows_marker) && !is_runtime_variable(variable.name)) {
         // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
         const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
                                variable.size);

@@ -61,7 +61,7 @@ TEST_P(OverlappingFaults, CauseNoAvoidableLoss) {
       sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
                   [](std::uint64_t seed) { return run_random_simulation(seed, {.has_overlaps = true}); });
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("leaver_awaits_remaining_replica"));
-  expect_only_known_failures(summary, {{309, repeated_moves}});
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
 }
 
 INSTANTIATE_TEST_SUITE_P(Blocks, OverlappingFaults, testing::Range<std::uint64_t>(0, 4));
