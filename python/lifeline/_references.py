@@ -33,7 +33,8 @@ def list_fields(value: Any) -> dict[str, Any]:
         if isinstance(member, types.MemberDescriptorType)
     ]
     fields = {slot.__name__: getattr(value, slot.__name__, None) for slot in slots}
-    return fields | (vars(value) if type(value).__dictoffset__ != 0 else {})
+    fields.update(vars(value) if type(value).__dictoffset__ != 0 else {})
+    return fields
 
 
 def list_parts(value: Any) -> dict[Step, Any]:
@@ -78,7 +79,8 @@ def index_module_objects(
     return {
         key: reference
         for key, (reference, value) in objects
-        if type(value).__hash__ in (None, object.__hash__) or type(value).__module__ in user_modules
+        if getattr(type(value), "__hash__") in (None, object.__hash__)
+        or type(value).__module__ in user_modules
     }
 
 
@@ -117,7 +119,7 @@ class Constants:
         excluded_ids: Container[int] = (),
     ) -> None:
         for reference, value in index_objects(roots, user_modules, excluded_ids).values():
-            kind = type(value)
+            kind: Any = type(value)
             is_plain = kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
             if kind is object or (is_plain and kind.__module__ in user_modules):
                 self.objects[reference] = value
