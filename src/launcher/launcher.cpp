@@ -321,6 +321,7 @@ class Launcher {
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
     arguments.insert(arguments.end(), options.begin(), options.end());
+    arguments.push_back(fmt::format("--initial-node-count={}", settings_.node_count));
     if (!settings_.node.solution_path.empty()) {
       arguments.push_back("--requested-solution-path=" + settings_.node.solution_path);
     }

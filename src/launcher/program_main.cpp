@@ -260,6 +260,8 @@ class ProgramCommands {
         ->group("");  // For the launcher.
     add_flag_option(command, "--job-check", "", node_.is_job_check)->group("");
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
+    add_integer_option(command, "--initial-node-count", "", node_.job.initial_node_count, 1, UINT32_MAX)
+        ->group("");
     add_integer_option(command, "--alias-port", "", node_.alias_port, 1, UINT16_MAX)->group("");
     add_text_option(command, "--requested-solution-path", "FILE", "", node_.solution_path)->group("");
   }
@@ -398,7 +400,6 @@ class ProgramCommands {
       local_node_count = machine_.get_local_index(launcher_.node_count - 1) + 1;
     }
     set_default_worker_count(command, local_node_count);
-    node_.job.initial_node_count = launcher_.node_count;
     launcher_.node_count_option = get_runtime_name(command, "--nodes");
     launcher_.node = node_;
     const std::string host = node_.network_interface.empty() ? "127.0.0.1" : resolve_interface_option(node_);

@@ -104,7 +104,7 @@ def test_crash_outside_of_a_task(cluster, site):
 def test_repeated_crash_outside_of_a_task_fails_the_job(cluster, site):
     cluster.start_node(8, *get_fault_options(cluster, "segv"), "--fault-site", site).assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("task_crashed: ")
-    assert 3 <= count_faults(cluster) < 10
+    assert 3 <= count_faults(cluster) <= 4
 
 
 @OBJECT_OPTIONS
@@ -219,9 +219,8 @@ def test_output_of_workers_is_flushed(cluster):
 
 
 def test_check_passes(cluster):
-    process = cluster.run_process(PROGRAM, "check", "--trials", 1, 12, "--leaf-us", 100, "--objects")
-    # Exit code 2 means that the job was too short for a crash to hit it.
-    assert process.get_exit_code() in (0, 2) and ": equal; crashes: " in process.read_stdout()
+    process = cluster.run_process(PROGRAM, "check", "--trials", 1, 12, "--leaf-us", 1000, "--objects")
+    process.assert_exit_code(0)
 
 
 @pytest.mark.skipif(not (BIN_DIRECTORY / "low_autocorrelation").exists(), reason="needs a Fortran compiler")
