@@ -190,7 +190,7 @@ looked like a relaxation, it ran the earlier form against the new code. Times of
 |---|---|---|
 | `test_node_with_a_full_queue_departs` | The node departed after 4,000 tasks, instead of 20,000 | That is at most 4 MiB for each queue of 8 MiB. It passes with 20,000. |
 | `test_proposals_to_many_records_evict_no_node` | 60 s instead of 20 s, when it became an ordinary test | It passes with 20 s, in 11 s. |
-| `test_repeated_crash_outside_of_a_task_fails_the_job` | Up to 9 crashes, instead of 4 | It passes with 4. |
+| `test_repeated_crash_outside_of_a_task_fails_the_job` | Up to 9 crashes, instead of 4 | **Still open.** With the limit of 4, `report` crashed 5 times in two runs on a loaded host. The cause is not traced. |
 | Two tests that send SIGTERM to all nodes | Each node may exit 0, instead of 75 | The first node can leave in order. At least one must exit 75. |
 | `test_ctrl_c_suspends_the_job...` | No limit of 4 s | The notice is now 600 s, so a wait for any large part of it exceeds the timeout. A fixed delay below 60 s is left to the benchmark. |
 | `object_history.hpp` | Tasks only read the integers that clients write | Their operands are random, so after a rollback R220 rightly blocks the writes. `test_writes_race_the_updates_of_tasks_during_a_relocation` has the earlier workload without a crash. With crashes, the client campaign races `update_min` with `compare_exchange`. |
@@ -224,3 +224,63 @@ looked like a relaxation, it ran the earlier form against the new code. Times of
 | `ObjectChecker` across runs | Stricter. Random jobs check the history at the end of each run, before a restart relaxes the calls of tasks. |
 | Checkers in a finished round; deadlines after a new home | They apply only to the new features. |
 | Tests of input-file tracking, deferred merges, hidden pointers and column guessing | Compared by name only. Their mechanisms are deleted, and such programs or inputs are now refused. |
+
+## Ninth review: 0cc74e2 to a778b21b
+
+The verdicts are model-labelled, by a model that wrote none of the changes. It judged them by reading, and ran nothing. Moves, renames and added tests are not listed.
+`tools/promises` is unchanged.
+
+### Weakened
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_moved_job_keeps_a_file_name_that_is_not_utf8` | It ignores every partial file, instead of requiring that none remains. | **Weakened.** A moved job now leaves only the old file beside FILE. The test should require no partial file if `has_recorded_bytes`, and otherwise exactly the old one. |
+| `assert_each_leaf_once` | In the job directory it looks only for `*.part-*`. The earlier form allowed no other file beside FILE. | **Weakened.** Hidden `.*.run-*` files that remain in `partial-solutions/` after a fault now pass. It should require that directory to be empty or absent. |
+| The fault tests of `test_solutions.py`; `interrupt_takeover` | None to the faults, but the partial file now lies in the job directory. | **Weaker in coverage.** A job that expects `--seed` members, has a temporary directory, or has FILE on another file system still writes beside FILE. These tests no longer run that case. Unit tests, and the tests of moves and copies, do. |
+
+### Restorations of the eighth review that are absent at a778b21b
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_repeated_crash_outside_of_a_task_fails_the_job` | None. It still allows 9 crashes, instead of 4. | **Not restored,** although it is listed under "Weakened, and restored". |
+| `test_check_passes` | None. It still accepts exit code 2. | **Not restored, and the bug is not fixed.** The launcher still passes no `initial_node_count` to its nodes. `docs/architecture.md` says that the wait ends once all nodes of `run` have joined. |
+| `PartialPartition::insert_values` | None. It still uses an idle client. | **Not restored.** The regression of the busy client has no expected failure, and the README lists no such known issue. |
+
+### Behaviour changed, or the mechanism is deleted
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_start_before_the_arrival...`, `test_copy_and_original_both_finish`, `test_job_that_release_0_1_suspended...` | A moved job leaves the old partial file beside FILE. | **Looser by design,** and documented. The first two require exactly that file. The third deletes it, and requires the exact result without it. |
+| `R68TransferredFileWithFurtherLines...` | Replaced by `RunInTheJobDirectoryCopiesTheLines...` | As strict for the promise: the old file keeps its bytes, with and without saved lines. |
+| `test_lost_partial_file_fails_the_job` | It removes `partial-solutions/`, instead of the output directory. | As strict. `test_lost_output_directory_fails_the_job_and_loses_no_saved_line` has the earlier fault. |
+| `test_partial_file_is_the_only_copy...`, `test_solution_path_changes_only_with...` | They expect an empty marker beside FILE. | As strict: the set of files is still exact. |
+| `test_nodes_get_the_variables_that_the_caller_has_changed...` | A changed private flag is refused unless `process_state` names it. | Stricter. The earlier assertions follow with that option. |
+| The simulator's `JobDirectory::store_manifest` | It keeps the sections that the last two snapshots name. | Looser as incremental snapshots require. Every extent must still exist, and consecutive snapshots must now share no file. |
+| The samples `version-4` and `version-4-logs` | Recorded again by 0cc74e2 | The same assertions. The files of the earlier, unreleased build are no longer read. |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_waiting_task_with_the_least_priority_runs_first` | The root sleeps for 0.3 s, and the whole order is asserted. | Stricter for the order. It no longer covers a root within one time slice, for which the earlier expectation depended on timing. |
+| `test_file_that_is_too_slow_to_read...` | The slow paths match `/lines.`. | As strict: the partial and the complete file are both slow, at the same rate. |
+| `LargeJob.ReadsOfTasksContactNoBackup` | It starts a read on every node before each assertion. | Stricter. The earlier form counted proposals, and had no read. |
+| `R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated`, `shard_log_test.cpp`, `job_directory_test.cpp` | A shared set-up, `capture_copy`, and two calls for one | As strict: the same faults, limits and assertions. |
+| The tests of connections, evictions, latency bounds, resource limits and unsaved interrupts | They left `known_issues`, and lost the variants without a trigger. | As strict: each has the workload and the limits of its trigger. |
+| `test_seed_joiner_in_make_search...`, `test_combine_with_static_scratch_memory...`, `test_nodes_get_a_function...`, `test_killed_job_resumes_on_a_file_system...`, the expected failures of copies | They are ordinary tests. | Stricter. A block-level clone, and a partial file beside FILE on a small file system, remain expected failures. |
+| The other tests of `test_solution_ownership.py` and `test_saved_work.py` | Several run for both locations, or for more kinds of copy. | As strict. `test_backup_and_original_both_finish...` is stricter: the original's file must always be unchanged. |
+| `test_sample_completes_its_solution_file`, `test_options.py` | More cases | Stricter. |
+| `RandomSeeds`, `OverlappingFaults`, `KillsOfAllNodes` | Seeds 83, 309, 1892 and 3072 must pass. | Stricter. The eighth review's row on seed 309 is outdated. |
+| `TableSeeds` | Seeds 1 to 100, instead of 1 to 60 | Stricter. Only seed 98 is excused, and only for its own message. |
+| `test_crash_behind_a_rejecting_firewall...`, `R30CrashDuringALongRejectingPartition...` | A restart with new voters is an expected failure. The scenario has clients. | Stricter. |
+| `test_node_with_a_full_queue_departs`, `test_proposals_to_many_records...`, two tests that send SIGTERM to all nodes, `test_ctrl_c_suspends_the_job...`, `object_history.hpp` | 20,000 tasks, 20 s, exit code 75, a notice of 600 s, and `--update-min` | Restored as the eighth review describes, as are its scenarios in `SlowNode` and `Overload`. |
+| Checkers `avoidable loss` and `client liveness` | Narrower excuses | Stricter, as the eighth review describes. The other checkers follow only new types and names. |
+| Five tests of worker processes | They have the mark `sanitizer`. | Stricter than at 0cc74e2. `test_worker_that_ends_is_replaced` has it for `kill`, where it once had it for `abort`. The eighth review's row is outdated. |
+
+Five restorations of the fourth, sixth and seventh reviews name tests or programs that were already deleted at 0cc74e2: `R88...BesideASeedMember...`, `ReportsNoEntryIfTheSnapshot...`,
+`test_node_without_user_object_code_joins...`, `fieldless-saturating-search` and `R171LinkTestsResumeAfter...`. `R92FrozenHolders...` is now `R92EvictedReplicas...`.
+
+### After that review
+
+The first two weakened tests are restored as it describes. The launcher passes its node count, and `test_check_passes` requires a crash. The busy client has an expected failure, which two seeds show.
+The limit of 4 crashes and the fault tests with a partial file beside FILE remain open.

@@ -16,11 +16,14 @@
 namespace lifeline::detail {
 namespace {
 
-/// A symbol table lists local variables in link order: the program's, this one, and those of the archives.
-volatile bool link_order_marker = false;  // NOLINT(*-avoid-non-const-global-variables)
+/// Whether the variable is in an unnamed namespace of this library, which only its source files have.
+bool is_library_local(const ElfFile::Variable& variable) {
+  return variable.name.find("8lifeline6detail12_GLOBAL__N_1") != std::string::npos;
+}
 
-/// A name alone does not identify it, because OpenSSL has local variables such as `int base`.
-bool is_archive_variable(const ElfFile::Variable& variable, bool follows_marker) {
+/// A name alone does not identify it, because OpenSSL has local variables such as `int base`. A symbol
+/// table lists those in link order: the program, then this library, which precedes the archives that it uses.
+bool is_archive_variable(const ElfFile::Variable& variable, bool follows_program) {
   static const std::initializer_list<std::string_view> archive_variable_list{
 #include "archive_variables.inc"
   };
@@ -29,7 +32,7 @@ bool is_archive_variable(const ElfFile::Variable& variable, bool follows_marker)
     return archive_variables.contains(fmt::format("{:016x} {} {}", variable.size, binding, variable.name));
   };
   // The linker makes a hidden global variable local.
-  return is_listed("global") || (variable.is_local && follows_marker && is_listed("local"));
+  return is_listed("global") || (variable.is_local && follows_program && is_listed("local"));
 }
 
 /// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
@@ -68,11 +71,10 @@ std::optional<StaticVariables> StaticVariables::record_values() {
     return std::nullopt;
   }
   for (const ProgramObject& object : objects) {
-    bool follows_marker = false;
+    bool follows_program = false;
     for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
-      follows_marker |=
-          object.load_address + variable.address == reinterpret_cast<std::uintptr_t>(&link_order_marker);
-      if (!is_archive_variable(variable, follows_marker) && !is_runtime_variable(variable.name)) {
+      follows_program |= is_library_local(variable);
+      if (!is_archive_variable(variable, follows_program) && !is_runtime_variable(variable.name)) {
         // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
         const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
                                variable.size);

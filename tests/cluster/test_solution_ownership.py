@@ -313,9 +313,10 @@ def test_moved_job_keeps_a_file_name_that_is_not_utf8(cluster, has_recorded_byte
         remove_path_bytes(project)
     project = Project(cluster, project.directory.rename(cluster.directory / "moved"))
     project.solution_path = project.solution_path.with_name(name)
+    old_parts = [] if has_recorded_bytes else project.list_parts()
     project.assert_resumed()
     project.assert_exact_answer(project.resume_job())
-    assert set(project.list_solution_files()) - set(project.list_parts()) == {project.solution_path}
+    assert set(project.list_solution_files()) == {project.solution_path, *old_parts}
 
 
 @for_both_locations

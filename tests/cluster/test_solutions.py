@@ -36,7 +36,7 @@ def read_leaves(solution_path):
 def assert_each_leaf_once(solution_path, leaf_count=LEAF_COUNT):
     assert sorted(read_leaves(solution_path)) == list(range(leaf_count))
     wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "no marker")
-    assert not list_parts(solution_path)
+    wait_until(lambda: not list(solution_path.parents[1].glob("*/partial-solutions/*")), "no partial file")
 
 
 def list_parts(solution_path, run_number="*"):

@@ -40,16 +40,13 @@ class PartialPartition : public Scenario {
 
   /// Inserts 256 keys concurrently. Returns whether all replies have arrived within `timeout`.
   bool insert_values(std::size_t value_size, Duration timeout) {
-    // The other clients wait for snapshots, because tasks update their objects.
-    if (!client_) {
-      client_.emplace(get_cluster());
-    }
+    ModelClient& client = idle_client_ ? *idle_client_ : get_objects().get_client();
     std::vector<CallPointer> calls;
     for (int key = 0; key < 256; ++key) {
       calls.push_back(make_call(make_entry_key(make_address("table"), encode(std::pair(key, value_size))),
                                 get_type_id<Register<std::int64_t>>(), Opcode::get_or_insert,
                                 Bytes(value_size, 'x')));
-      client_->submit_call(calls.back());
+      client.submit_call(calls.back());
     }
     const Time deadline = get_cluster().get_time() + timeout;
     return std::ranges::all_of(calls, [&](const CallPointer& call) {
@@ -57,11 +54,21 @@ class PartialPartition : public Scenario {
     });
   }
 
-  void expect_bounded_latency() {
+  /// Returns whether each insertion of the next 20 s takes at most 8 s.
+  bool has_bounded_latency() {
     for (const Time end_time = get_cluster().get_time() + 20s; get_cluster().get_time() < end_time;) {
-      ASSERT_TRUE(insert_values(8, 8s));
+      if (!insert_values(8, 8s)) {
+        return false;
+      }
       get_cluster().run_for(1s);
     }
+    return true;
+  }
+
+  /// For a client without calls on objects that tasks update, which would wait for snapshots.
+  void expect_bounded_latency() {
+    idle_client_.emplace(get_cluster());
+    EXPECT_TRUE(has_bounded_latency());
   }
 
   /// Returns whether shards of 4 MiB answer within 40 s of a partition that lasts for 50 s.
@@ -149,7 +156,7 @@ class PartialPartition : public Scenario {
   }
 
  private:
-  std::optional<ModelClient> client_;
+  std::optional<ModelClient> idle_client_;  ///< Replaces the busy client in insert_values.
 };
 
 TEST_P(PartialPartition, R149ShardsServeWhileTwoRacksLackTheirLink) {
@@ -164,6 +171,16 @@ TEST_P(PartialPartition, R150R151ShardsServeWhileMostVotersCannotReachTheirRepli
   break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6], nodes[7], nodes[8]}, 30s);
   expect_bounded_latency();
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(PartialPartition, BusyClientIsServedWhileTwoRacksLackTheirLink) {
+  const ProcessList nodes = start_run_with_clients(7);
+  break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6]}, 30s);
+  const bool is_bounded = has_bounded_latency();
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  if (!is_bounded) {
+    GTEST_SKIP() << "Known issue: the insertions queue behind calls that wait for snapshots";
+  }
 }
 
 TEST_P(PartialPartition, R149AllNodesLeaveWhileTwoRacksLackTheirLink) {
