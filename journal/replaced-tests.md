@@ -284,3 +284,6 @@ Five restorations of the fourth, sixth and seventh reviews name tests or program
 
 The first two weakened tests are restored as it describes. The launcher passes its node count, and `test_check_passes` requires a crash. The busy client has an expected failure, which two seeds show.
 The limit of 4 crashes and the fault tests with a partial file beside FILE remain open.
+
+`start_stalled_leave` changed after that review, and has had none. It sometimes chose a leaver whose only neighbors were the coordinator and one paused node, and that leaver rightly exited 0. Release 0.3.0 has
+such placements too. It now chooses a leaver that has most nodes as neighbors, which is the usual placement. The limits and assertions are unchanged.

@@ -61,19 +61,20 @@ void from_json(const nlohmann::json& json, RunContacts& contacts) {
   contacts.max_memory_bytes = json.value("max_memory_bytes", std::uint64_t{0});
 }
 
-// NOLINTNEXTLINE(readability-identifier-naming)
-NLOHMANN_JSON_SERIALIZE_ENUM(RunEndKind, {{RunEndKind::suspended, "suspended"},
-                                          {RunEndKind::vacated, "vacated"},
-                                          {RunEndKind::restarting, "restarting"},
-                                          {RunEndKind::blocked, "blocked"},
-                                          {RunEndKind::unreadable, "unreadable"}})
+// NLOHMANN_JSON_SERIALIZE_ENUM has a static table, which `exit` would destroy under a background thread.
+constexpr std::array<std::string_view, 5> run_end_names{"suspended", "vacated", "restarting", "blocked",
+                                                        "unreadable"};
+static_assert(run_end_names.size() == to_number(RunEndKind::unreadable) + 1);
 
 void to_json(nlohmann::json& json, const RunEnd& end) {
-  json = {{"kind", end.kind}, {"cause", end.cause}};
+  json = {{"kind", run_end_names.at(to_number(end.kind))}, {"cause", end.cause}};
 }
 
 void from_json(const nlohmann::json& json, RunEnd& end) {
-  end = {.kind = json.at("kind"), .cause = json.at("cause")};
+  const auto* name = std::ranges::find(run_end_names, json.at("kind").get<std::string>());
+  end = {.kind = name == run_end_names.end() ? RunEndKind::suspended
+                                             : static_cast<RunEndKind>(name - run_end_names.begin()),
+         .cause = json.at("cause")};
 }
 
 namespace {

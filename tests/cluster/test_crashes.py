@@ -58,9 +58,9 @@ def start_stalled_leave(cluster, nodes):
     """Return a leaving node, and its paused backup neighbors, without which its handover cannot complete."""
     members = cluster.wait_for_stable_members(nodes)["nodes"]
     candidates = {member["id"]: member for member in members if not member["is_coordinator"]}
-    # The coordinator is never paused, and a leaver whose staying replica answers may exit.
+    # The coordinator is never paused. A leaver with few other neighbors can hand over through it alone.
     neighbors = {node_id: set(member["backup_neighbors"]) for node_id, member in candidates.items()}
-    leaver_id = max(candidates, key=lambda node_id: (neighbors[node_id] <= set(candidates), node_id))
+    leaver_id = max(candidates, key=lambda node_id: (len(neighbors[node_id]) > len(nodes) // 2, node_id))
     leaving_node = cluster.get_node(candidates[leaver_id])
     neighbor_ids = neighbors[leaver_id] & set(candidates)
     paused_nodes = [cluster.get_node(candidates[node_id]) for node_id in neighbor_ids]
