@@ -287,3 +287,6 @@ The limit of 4 crashes and the fault tests with a partial file beside FILE remai
 
 `start_stalled_leave` changed after that review, and has had none. It sometimes chose a leaver whose only neighbors were the coordinator and one paused node, and that leaver rightly exited 0. Release 0.3.0 has
 such placements too. It now chooses a leaver that has most nodes as neighbors, which is the usual placement. The limits and assertions are unchanged.
+
+Two tests became expected failures after that review, with unchanged limits. `test_proposals_to_many_records_evict_no_node` was one in release 0.3.0, and had passed only by a longer timeout: it takes 13 s of its 20 s, and
+more under load. An eviction still fails it. `test_joiner_behind_a_slow_link_leaves[1]` failed in two of four runs since shards are copied as pages, which is a suspect and not a traced cause.
