@@ -3,6 +3,7 @@
 #include <lifeline/client.hpp>
 #include <lifeline/lifeline.hpp>
 #include <lifeline/skeletons.hpp>
+#include <numeric>
 
 namespace documented_fragments {
 
@@ -78,6 +79,88 @@ struct Search {
     context.add(is_mine.size() + values.size());
   }
 };
+
+struct TableSearch {
+  using Result = std::uint64_t;
+  struct Task {
+    std::uint64_t begin, end;
+  };
+
+  std::vector<std::uint64_t> table;
+
+  [[nodiscard]] Task make_root() const { return {0, table.size()}; }
+  [[nodiscard]] std::uint64_t run_step(std::uint64_t step) const { return table[step]; }
+
+  void execute(const Task& task, lifeline::Context<TableSearch>& context) const {
+    for (std::uint64_t step = task.begin; step < task.end; ++step) {
+      if (context.should_split() && task.end - step > 1) {
+        context.spawn({step, (step + task.end) / 2});
+        return context.spawn({(step + task.end) / 2, task.end});
+      }
+      context.add(run_step(step));
+    }
+  }
+};
+
+struct TableProblem {
+  int size = 0;
+  int depth = 0;
+  std::string edges;
+
+  static std::string parse_edges(std::string_view text) { return std::string(text); }
+  static std::vector<std::uint64_t> build_table(int entry_count) {
+    return std::vector<std::uint64_t>(entry_count);
+  }
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("size", "Board size", size, 1, 32);
+    arguments.add("-d,--depth", "Depth limit", depth);
+    arguments.add_file("graph", "Edge list", [this](std::string_view text) { edges = parse_edges(text); });
+  }
+
+  [[nodiscard]] TableSearch make_search() const { return {build_table(size)}; }
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+};
+
+struct Knapsack {
+  using Value = std::int64_t;
+  static constexpr lifeline::Goal goal = lifeline::Goal::maximize;
+
+  int item_count = 3;
+  std::vector<Value> remaining_profits{6, 3, 1, 0};
+
+  static bool is_feasible(const std::vector<int>& items) { return items.size() <= 2; }
+  static Value sum_profits(const std::vector<int>& items) {
+    return (3 * std::ssize(items)) - std::reduce(items.begin(), items.end());
+  }
+
+  struct State {
+    std::vector<int> items;
+    int next_item;
+  };
+
+  static State make_root() { return {{}, 0}; }
+
+  bool make_next_child(State& parent, State& child) const {
+    if (parent.next_item == item_count) {
+      return false;
+    }
+    child = {parent.items, parent.next_item + 1};
+    child.items.push_back(parent.next_item++);
+    return true;
+  }
+
+  static std::optional<Value> get_value(const State& state) {
+    return is_feasible(state.items) ? std::optional(sum_profits(state.items)) : std::nullopt;
+  }
+
+  [[nodiscard]] Value get_bound(const State& state) const {
+    return sum_profits(state.items) + remaining_profits[state.next_item];
+  }
+
+  static std::vector<int> get_witness(const State& state) { return state.items; }
+};
+static_assert(lifeline::OptimizationSpace<Knapsack>);
 
 std::size_t push_item(lifeline::SetupContext& context) {
   std::size_t size = lifeline::GlobalRef<Stack>("stack").apply(context, Push{4});

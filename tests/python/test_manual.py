@@ -2,6 +2,8 @@
 
 import itertools
 import re
+import subprocess
+import sys
 
 import numpy
 import pytest
@@ -21,6 +23,14 @@ def test_quoted_definitions_equal_the_example(page, example):
     definitions = [block for block in blocks if re.search(r"^(class|def) ", block, re.M)]
     source = (REPOSITORY_DIRECTORY / "python/examples" / example).read_text()
     assert definitions and all(definition in source for definition in definitions)
+
+
+def test_script_of_the_readme_prints_its_result(tmp_path):
+    readme = (REPOSITORY_DIRECTORY / "README.md").read_text()
+    (script,) = re.findall(r"^```python\n(.*?)^```$", readme, re.M | re.S)
+    (tmp_path / "queens.py").write_text(script)
+    process = subprocess.run([sys.executable, tmp_path / "queens.py"], stdout=subprocess.PIPE, check=True)
+    assert process.stdout == b"14200\n"
 
 
 def test_orderings_equal_those_of_an_enumeration():
