@@ -90,3 +90,16 @@ Three nodes hold 1.1 GB of small entries each, and their tasks insert into rando
 
 So a snapshot costs 0.2 CPU seconds per node, and its age stays below the interval plus 1 s. Peak memory rose from 1,106 to 1,120 MB. With four times the insertions, three pairs of 10 s differed
 by 0.1, 0.4 and 1.5 CPU seconds; the last was the first snapshot, while the job's rate was still rising.
+
+## Churn, late notices and restores on real processes
+
+`benchmarks/snapshots/measure_snapshots.py CASE` runs real processes with one worker each, slows their snapshot files with a preloaded library, and checks the
+exact result. These figures are from one host with 32 cores that other work kept overloaded, so the times are noisy.
+
+| Case | Job | Result |
+|---|---|---|
+| `churn` | 340 MB on 8 nodes at 10 MB/s each, a join or leave every 2 s for 120 s | 12 of 12 snapshots saved |
+| `late-notice` | 330 MB on 8 nodes at 20 MB/s each; the eighth gets its notice 0.5 s after the others | The final snapshot after 2.8 s |
+| `cost --scale 2.3` | 0.9 GB per node on 3 nodes, changing in random pages; local disk | A snapshot takes 1.2 to 1.7 s and 0.2 to 0.6 CPU seconds per node, which is at most 1% of one core at the default interval. Updates pause for up to 42 ms. |
+| `restore` | 965 MB onto 24 nodes with 200 MB each, at 20 MB/s each, so 2.0 s to read in parallel | From the start of the nodes after a kill: the first task after 1.8 s, and every shard loaded after 4.1 s. No resuming node exceeds 156 MB. |
+| `leave` | 3 of 6 nodes leave, with 1 GiB of objects each | All had exited after 4.3 s at a load average of 47, and after 6.1 s in an earlier run at a higher one. |

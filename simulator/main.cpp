@@ -11,6 +11,19 @@
 namespace lifeline::detail::simulator {
 namespace {
 
+constexpr const char* study_help_footer = R"(Each row of the output covers one --report-interval-s:
+  busy_%         Published task time per granted worker time. Publications lag, so it can exceed 100.
+  sent/s, kB/s   What a node sends: the mean, the maximum, and the coordinator.
+  connections    Peers with traffic in the last 10 s: the mean, and the maxima of non-voters and voters.
+  heap_kB/node   The simulator's heap per node. Unlike real nodes, they share one copy of each view.
+  channels/node  The channel counters in a node's replicas.
+
+--group-size 32 simulates about 10 times faster, and overstates efficiency by about 0.1 percentage points.
+--tree and --rounds take a byte and about 0.5 us per task, and skip the checks of deadlines and snapshots.
+With --message-cpu-us, a new connection costs five messages at each end, and a view and its plan cost 0.3 and
+3 us for each member and shard. That option and the --link options skip the checks of deadlines.
+No study checks the replicas.)";
+
 struct SweepArguments {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
@@ -215,6 +228,7 @@ int run_command_line(int argument_count, char** argument_values) {
   StudyArguments study_arguments;
   CLI::App* study = app.add_subcommand("study", "Measure one job under a schedule");
   add_study_options(*study, study_arguments);
+  study->footer(study_help_footer);
   try {
     app.parse(argument_count, argument_values);
     if (study->parsed()) {

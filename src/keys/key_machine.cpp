@@ -1,3 +1,15 @@
+// The stored form of a key partition, in the notation of docs/snapshot-format.md.
+//
+// Each record after the channel records is a variant.
+//
+// - Tag 0: Phase index; the count of released chunks; the counts, then the hashes, of sent and received
+//   transfers.
+// - Tag 1: A list of blocks: whether the tasks are pending (8), the format (8), the records (bytes).
+//
+// A chunk of a task shard whose sequence number is 2^64 - 1 holds unacknowledged records: their format (8)
+// and their bytes. key_record.hpp defines both formats of records, and the chunk that holds a block. A key
+// belongs to the partition that its hash (key_hash.hpp) selects. After a split, a pending block may also have
+// keys of the other half.
 #include "keys/key_machine.hpp"
 
 #include <variant>

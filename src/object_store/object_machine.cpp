@@ -1,3 +1,38 @@
+// The stored form of an object shard after its channel records, in the notation of docs/snapshot-format.md.
+//
+// Records, in order:
+// - One: Version 2 (32), the last session id, the count of sessions, the count of the shard's log records,
+//   the list of sessions that wait with a large result, and whether the first was overtaken (8). Formats
+//   before 4 have version 1, without the last three fields.
+// - Until that count is reached: A sequence of: session id, last batch number, expiry commands since its last
+//   use (8), a list of replies (bytes).
+// - One: The phase whose set-up steps are recorded, the count of objects with a chosen home, the error of a
+//   deferred update (bytes).
+// - Any number: A sequence of: group, object id (64 and 32), whether nodes cache its bound (8), type id,
+//   state (bytes).
+//
+// The group is 0 for a named object, 2 for the result of a set-up step, 4 for the mark of a provisional
+// update, 6 for a read of it, 8 for the operand bytes that a large accumulator accepts before its size is
+// checked, 10 for the deferred updates that wait to go to the object's chosen home, 12 for its listed
+// uncommitted updates, 16 for the summaries of further ones, 14 for the list of clients whose calls on it are
+// refused, and the odd id of its table or constant for an entry.
+//
+// Listed updates are a sequence of: the hash of the task and the update, the id of the publication that
+// confirms it, its proposer, opcode (32), operand (bytes). The summaries are a list of: opcode (32), count,
+// extreme operand (bytes).
+//
+// The state of a set-up step is its status and its result (bytes), followed by the leading 16 bits of its
+// object's id unless the step is for all shards or from an earlier release. With the status `reply_full`, the
+// result is the hash of a further record of group 2, which has the real status and result.
+//
+// A type id is a hash of the type's identity. Type 1 holds a chosen home's index. An id with the bit of value
+// 2 is from version 1, covers only the structure of the encoding, and matches each id with the same upper 32
+// bits.
+//
+// An unordered container starts with the bytes 0x80 and 0, its bucket count (32) and its maximum load factor
+// (a `float`), and has its elements in reverse order. The factor is negated if the container has not computed
+// its next rehash since the factor was set. Without that prefix, as in a key or for a default-constructed
+// container, it is a plain list.
 #include "object_store/object_machine.hpp"
 
 #include <utility>

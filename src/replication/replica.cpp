@@ -1,3 +1,15 @@
+// The channel records, with which every stored shard begins, in the notation of docs/snapshot-format.md.
+//
+// Records, in order:
+// - One: Last log index; maps from a shard id (32) to the sent count and to the received count; the count of
+//   outbox items; the first hash of its range, the count of its splits (32), whether it is sealed for another
+//   (8); the shard id (32) below which its channels are forked for all children of splits.
+// - Until that count is reached: A sequence of: target shard (32), sequence number, log index, payload
+//   (bytes).
+//
+// A payload to an object shard is a sequence of deferred updates. If its first byte is 0 or 2, it has the
+// form of object_store/packed_updates.hpp. tasks/task_capture.cpp specifies the payloads to a task shard, and
+// a deferred update.
 #include "replication/replica.hpp"
 
 #include <algorithm>

@@ -1,3 +1,36 @@
+// The earlier format versions, in the notation of docs/snapshot-format.md.
+//
+// Version 3 has one section for each shard, and client journals in place of client logs. Version 2 also lacks
+// record 4 of the manifest.
+//
+// A job keeps the form of keys of the version with which it began. For a snapshot of version 2, that is 1 if
+// job.json has `has_version_1_names`.
+//
+// - -0.0 in a name or in a table's key: itself in version 1, and later 0.0.
+// - A 128-bit integer in a name: its bytes in version 1, and later decimal.
+// - A spawned integer: in version 2, 8 bytes, or 16 for a 128-bit type. In version 3, 8 bytes if the value is
+//   in [-2^64, 2^64), and otherwise 16; then 0xFF if it is negative.
+//
+// In version 1, shard I is the whole file `shard-I`. The founder of a run reads and checks every file, and
+// each loader converts its shard in memory. tasks/format_1.cpp specifies its task shards. Its object shards
+// differ from today's as follows:
+//
+// - No marks of provisional updates: A record, or a register of a type that tasks update, counts as stored by
+//   a rolled-back task, unless a recorded set-up step stored it. So does a deferred proposal. The skeletons'
+//   record is exempt.
+// - -0.0 and 0.0 are two keys, and a 128-bit key is named by its bytes: The job keeps these names.
+// - With `-std=c++20`, a 128-bit integer has another type id: The id is replaced.
+// - One id for two types; keys with an unordered container; claims with floating-point fields; any class with
+//   `insert` is a list: The snapshot is refused with `ambiguous_snapshot`, and kept.
+//
+// Its other records differ too:
+//
+// - Manifest, record 2: Run id, snapshot id, the phase's index, its input (bytes), and a list with the kind
+//   (8) of each shard. There is no record 3.
+// - Every shard, record 2: Last log index; the two maps of counts; a map from a shard id to its outbox, which
+//   is a list of: sequence number, log index, payload (bytes).
+// - Payload to a task shard: A list of chunks. If that list is empty, lines of the solution file follow
+//   (bytes), and then the written size.
 #include "storage/format_upgrade.hpp"
 
 #include <algorithm>

@@ -1,3 +1,24 @@
+// The client log and its index, in the notation of docs/snapshot-format.md.
+//
+// `log-K-ID-SEQUENCE` is a size, `H(that size)`, and a record file without a trailer. A name is K, ID (32)
+// and SEQUENCE (32).
+//
+// - Record 1: The file's name; that of its writer's previous file, or zeros.
+// - One for each sync: A sequence of: shard (32), the request's number in that shard, the first snapshot that
+//   covers it, the first snapshot over which it can be replayed, the snapshot that its reply requires, and
+//   the request (shard_log.hpp) (bytes).
+//
+// The writer overwrites the size after each sync, and does not sync it. A bad record before that offset is
+// damage, and one after it is a torn write that served no reply. A size with a wrong hash is damage too,
+// since it lies in one sector and cannot tear. Several files can hold the same request.
+//
+// A request is: the session id; the client's id; the first batch whose reply the client still needs; whether
+// it is a batch (8), and if so the count of executed operations (32), whether others remain (8) and whether
+// the session keeps the last result (8); the list of operations that failed their trial (32 each); the hash
+// of the results; the operations (bytes). The batches of a session have consecutive numbers.
+//
+// `log-index` has entries of 32 bytes: a kind, a name, and `H(both)`. The first has kind 0 and a name of
+// zeros. Entry number ID has kind 1 and names the latest log of node ID, or is all zeros.
 #include "storage/log_file.hpp"
 
 #include <fcntl.h>

@@ -1,3 +1,25 @@
+// The records of a manifest, in the notation of docs/snapshot-format.md.
+//
+// - Record 1: The problem's fingerprint, as text without a count.
+// - Record 2: Run id, snapshot id, the phase's index, its input if that has at most 4 KiB (bytes), optionally
+//   the hash and size of a larger one, which the root shard holds, whether all nodes need the input (8), the
+//   next shard id (32), the totals of deleted shards, the shard that adds the phase's root chunk (32), a list
+//   of shards, optionally the hash of the derived search, the program's fingerprint (bytes), and the sum and
+//   the maximum of the members' memory limits.
+// - Record 3: The time of writing, in nanoseconds since 1970.
+// - Record 4: The job's key version (8).
+// - Record 5: Optional, only in version 3, and ignored: the files that `make_search` had looked up.
+//
+// - Totals: The 11 counters of `WorkStatistics`, the first of which counts completed tasks; the counts, then
+//   the hashes, of sent and received transfers.
+// - Shard: Id (32), kind (8; 0 for tasks, 1 for objects, 2 for keys), a list of extents, completed tasks,
+//   estimated memory beyond the extents' size, the shard whose split made it (32; all ones for none).
+// - Extent: The snapshot K that wrote it, the writing node ID (32), offset, size. Its file is `node-ID`, or
+//   `base-K-ID` if K is an earlier snapshot. Versions 2 and 3 have the last three fields in place of the
+//   list.
+//
+// The header record of each section has the run id, the id of the snapshot that wrote it, and the shard id
+// (32).
 #include "storage/snapshot_files.hpp"
 
 #include <fcntl.h>

@@ -1,3 +1,18 @@
+// The client journals, in the notation of docs/snapshot-format.md.
+//
+// Only version 3 has them, and `marker-K` or `no-marker`, which tell whether the run answered clients after
+// snapshot K. Each is a record file with one record. A file that cannot be decoded counts as missing.
+//
+// - `clients-K/process-NONCE`, `clients-K/large-NONCE`: The writer's nonce; the epoch of its view; whether it
+//   is its last record (8); a map from shard (32) to the index of its unsplit ancestor (32) and its range; a
+//   map from shard (32) to the nonces of its last holders, which is empty unless the view ends the run; a map
+//   from shard (32) to a list of pieces (bytes).
+// - `replay`: The run (32) and the id of the snapshot; the count of unsplit object shards (32); a list of:
+//   restored shard (32), range, first snapshot id, an ignored flag (8), a list of pieces (bytes).
+//
+// A range is its first hash and its count of splits (32). A piece is `2^64 - 3`, the first snapshot that the
+// journal covers, and a sequence of object keys with their steps, which journal_replay.cpp defines. Pieces
+// that start with `2^64 - 2` have steps without a phase or a sum, and are replayed too.
 #include "storage/stored_journals.hpp"
 
 #include <fmt/format.h>

@@ -1,3 +1,15 @@
+// A task shard of format version 1, in the notation of docs/snapshot-format.md.
+//
+// Records of a task shard, in order:
+// - One: The phase of the partial result; the count of started phases; the counters of `WorkStatistics`
+//   without `output_wait_worker_ns`; the counts, then the hashes, of sent and received transfers; the count
+//   of staged parts; the partial result's size; its first 256 KiB (bytes); a sequence of deferred updates.
+// - Until the result is complete: Its next 256 KiB, without a count.
+// - One for each staged part: A list of chunks, a fragment of a result (bytes), and whether it is the last
+//   fragment (8). These belong to an incomplete checkpoint, and never take effect.
+// - Any number: A list of chunks that is not empty.
+// - Any number, with `--solutions`: An empty list; the bytes in transit; the bytes written; the run whose
+//   partial file holds those (32); a list of: source shard (32, all ones if unsent), lines (bytes).
 #include "tasks/format_1.hpp"
 
 #include "lifeline/detail/codec.hpp"

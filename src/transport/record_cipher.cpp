@@ -1,3 +1,12 @@
+// The records of an established connection.
+//
+// - Secrets: 64 bytes from the TLS exporter (RFC 8446, section 7.5), label `EXPORTER-lifeline-records`: 32
+//   for the dialer's records, then 32 for the acceptor's.
+// - Key and nonce: The first 16 bytes of the secret; the next 12, XOR the record's big-endian number under
+//   that key.
+// - Record: The plaintext's size in two bytes, at most 16,384; the ciphertext; a tag of 16 bytes.
+// - Key update: After every 2^20 records, the secret becomes its HMAC-SHA256 of `lifeline key update`.
+// - Errors: A changed, repeated, reordered or reflected record ends the connection. There are no alerts.
 #include "transport/record_cipher.hpp"
 
 #include <openssl/evp.h>

@@ -1,5 +1,19 @@
 #!/usr/bin/env python3
-"""Checks the record of a run of lifeline-promise-search against each promise. Exits 1 on a violation."""
+"""Checks the record of a run of lifeline-promise-search against each promise. Exits 1 on a violation.
+
+1. The task count, checksum, accumulators, claims, spawned keys, map entries, optimum and witness are exact,
+   and the job has needed no restart.
+2. Each round ends 0 to 5 s after its last task. Every node that was not killed exits 0.
+3. No client gets a stale value or an error, or waits for over 15 s. Each increment applies once.
+4. A silent node is evicted within two leases, and no healthy one is. No id acts after its eviction or is
+   admitted twice. Some message must have been rejected.
+5. All workers of a node are busy within 2 s of its start, unless it is itself silenced. The task time is at
+   least 85% of the granted time, from each start to the exit.
+
+Each node must also stay below 64 MiB, and grow by at most 4 MiB and 16 descriptors. With --map-size, the
+memory includes the result and is only printed. With over 64 nodes, the descriptors can exceed the limit
+without a leak, since the owner of an object shard has a connection to every member.
+"""
 
 from __future__ import annotations
 
@@ -14,7 +28,7 @@ MAX_PRINTED_MESSAGE_COUNT = 12
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("directories", nargs="+", type=Path, help="the output directory of each machine")
     parser.add_argument("--lease-ms", type=float, default=2000, help="the job's lease")
     parser.add_argument("--clock-tolerance-ms", type=float, default=0, help="between the machines' clocks")
