@@ -45,6 +45,8 @@ def run(
 ) -> Document:
     """Run `search` on this machine, and return the result document. `options` are those of `APP run`.
 
+    `schedule` is a path or a list of lines. `progress` turns the progress line on or off; by default it is
+    shown on a terminal and in a notebook. Without `job_dir`, the job has a temporary directory.
     With a list of searches, `result.instances` has the outcome of each.
     After `time_limit_s`, it returns the status document, whose `result` is None. With the same `job_dir`,
     a later call resumes the job. Ctrl-C suspends it and raises Interrupted. A task's exception is raised.

@@ -16,20 +16,43 @@ table: Any
 class Context:
     """The last parameter of `execute`, and of set-up code, which may only call `get_round`."""
 
-    def spawn(self, task: Any, /) -> None: ...
-    def spawn_unique(self, key: Any, task: Any) -> None: ...
-    def spawn_if_better(self, key: Any, cost: float, task: Any) -> None: ...
-    def add(self, partial_result: Any, /) -> None: ...
-    def emit(self, solution: Any) -> None: ...
-    def has_solution_file(self) -> bool: ...
-    def should_split(self) -> bool: ...
-    def is_leaving(self) -> bool: ...
-    def get_leave_deadline(self) -> float | None: ...
-    def finish(self) -> None: ...
-    def get_round(self) -> Any: ...
+    def spawn(self, task: Any, /) -> None:
+        """Add a task, which runs later on any worker. Do not change `task` afterwards."""
+
+    def spawn_unique(self, key: Any, task: Any) -> None:
+        """Of all tasks that are spawned with `key` in this round, exactly one runs."""
+
+    def spawn_if_better(self, key: Any, cost: float, task: Any) -> None:
+        """Add `task`, unless one with `key` and no greater `cost` was spawned in this round."""
+
+    def add(self, partial_result: Any, /) -> None:
+        """Combine `partial_result` into the result, as its type determines."""
+
+    def emit(self, solution: Any) -> None:
+        """Write a line of JSON to the file of `solutions`, with tuples, sets and arrays as lists."""
+
+    def has_solution_file(self) -> bool:
+        """Return whether the job has the option `solutions`."""
+
+    def should_split(self) -> bool:
+        """Return whether a long task should spawn its remainder and return."""
+
+    def is_leaving(self) -> bool:
+        """Return whether the node has its notice, or is removed as a straggler."""
+
+    def get_leave_deadline(self) -> float | None:
+        """Return the `time.monotonic` by which a task on a leaving node must return, or None."""
+
+    def finish(self) -> None:
+        """End the round once this task has committed, without the remaining tasks."""
+
+    def get_round(self) -> Any:
+        """Return what `set_up` or `set_up_next_round` has returned for the current round."""
 
 
 class Client:
+    """The caller of operations on shared objects from outside the job. `Job.connect` returns one."""
+
     def __init__(self, job_directory: str, timeout_s: float, is_monitor: bool, /) -> None: ...
 
 

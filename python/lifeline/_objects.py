@@ -25,6 +25,7 @@ class SharedObject:
 
 class ReadableObject(SharedObject):
     def read(self, caller: Caller) -> Any:
+        """Return the current value. docs/global-references.md says when a task may prune by it."""
         return self._operations.read(caller, self.name, False)
 
     def read_uncommitted(self, caller: Caller) -> Any:
@@ -38,12 +39,15 @@ class Register(ReadableObject):
     _operations = _native.register
 
     def create(self, caller: Caller, value: int) -> None:
+        """Create the register with `value`, unless it exists."""
         self._operations.create(caller, self.name, value)
 
     def write(self, caller: Caller, value: int) -> None:
+        """In set-up code or a client: replace the value."""
         self._operations.write(caller, self.name, value)
 
     def fetch_add(self, caller: Caller, addend: int) -> int:
+        """In set-up code or a client: add `addend`, with wraparound. Return the previous value."""
         return int(self._operations.fetch_add(caller, self.name, addend))
 
     def compare_exchange(self, caller: Caller, expected: int, desired: int) -> int:
@@ -51,11 +55,11 @@ class Register(ReadableObject):
         return int(self._operations.compare_exchange(caller, self.name, expected, desired))
 
     def update_min(self, caller: Caller, value: int) -> Any:
-        """Return the previous value, or None to a task."""
+        """Write `value` if it is less. Return the previous value, or None to a task."""
         return self._operations.update_min(caller, self.name, value)
 
     def update_max(self, caller: Caller, value: int) -> Any:
-        """Return the previous value, or None to a task."""
+        """Write `value` if it is greater. Return the previous value, or None to a task."""
         return self._operations.update_max(caller, self.name, value)
 
 
@@ -63,6 +67,7 @@ class Record(ReadableObject):
     """The best known value, as a float, with its witness. Reads return that pair, or None."""
 
     def update(self, caller: Caller, value: float, witness: Any = None) -> None:
+        """Store `value` with `witness` if it is better, and wait until that is acknowledged."""
         self._operations.update(caller, self.name, value, witness, False)
 
     def propose(self, caller: Caller, value: float, witness: Any = None) -> None:
@@ -74,17 +79,26 @@ class Record(ReadableObject):
         return float(self._operations.get_cached_bound(self.name))
 
     def get_cached_record(self, context: Context) -> Any:
+        """Return the cached bound with its witness, or None."""
         return self._operations.get_cached_record(self.name, False)
 
     def get_provisional_record(self, context: Context) -> Any:
+        """Like `get_cached_record`, but also with the solutions of tasks that can still be rolled back.
+
+        A task that prunes by this value must first add the solution to its own result.
+        """
         return self._operations.get_cached_record(self.name, True)
 
 
 class MinimumRecord(Record):
+    """The least value so far, with its witness."""
+
     _operations = _native.minimum_record
 
 
 class MaximumRecord(Record):
+    """The greatest value so far, with its witness."""
+
     _operations = _native.maximum_record
 
 
@@ -94,6 +108,7 @@ class Accumulator(ReadableObject):
     _operations = _native.accumulator
 
     def add(self, caller: Caller, addend: Any) -> None:
+        """Add `addend` exactly once. A task does not wait, and reads include its `addend` within 10 s."""
         self._operations.add(caller, self.name, addend)
 
 
@@ -107,9 +122,11 @@ class Table(SharedObject):
         return self.find_all(caller, [key])[0]
 
     def find_all(self, caller: Caller, keys: Iterable[Any]) -> list[Any]:
+        """Call `find` for each of `keys` in one batch."""
         return list(self._operations.find_all(caller, self.name, keys))
 
     def get_or_insert(self, caller: Caller, key: Any, value: Any) -> Any:
+        """Insert `value` unless `key` has an entry, and return the entry."""
         return self._operations.get_or_insert(caller, self.name, key, value)
 
     def claim(self, caller: Caller, key: Any, owner: Any) -> bool:
@@ -117,6 +134,7 @@ class Table(SharedObject):
         return self.claim_all(caller, [key], owner)[0]
 
     def claim_all(self, caller: Caller, keys: Iterable[Any], owner: Any) -> list[bool]:
+        """Call `claim` for each of `keys` in one batch."""
         return list(self._operations.claim_all(caller, self.name, keys, owner))
 
 
@@ -130,6 +148,7 @@ class Constant:
         return {"_reference": self._reference}
 
     def get_value(self, caller: Caller) -> Any:
+        """Return the value, which the first call fetches."""
         if not hasattr(self, "_value"):
             self._value = _native.constant.get_value(caller, self._reference)
         return self._value
@@ -148,6 +167,7 @@ class Cache:
         return self._operations.find(self.name, self.max_bytes, key)
 
     def insert(self, context: Context, key: Any, value: Any) -> None:
+        """Store or replace the value of `key`."""
         self._operations.insert(self.name, self.max_bytes, key, value)
 
     def update_min(self, context: Context, key: Any, value: float) -> bool:

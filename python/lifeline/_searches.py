@@ -1,4 +1,4 @@
-"""The base classes of searches. docs/python.md lists their optional methods."""
+"""The base classes of searches. docs/python.md introduces them."""
 
 import abc
 import inspect
@@ -27,7 +27,24 @@ class PythonSearch(abc.ABC):
 
 
 class Search(PythonSearch):
-    """A search whose tasks spawn further tasks, and add to one result."""
+    """A search whose tasks spawn further tasks, and add to one result.
+
+    Children run in reverse spawn order, unless `preserves_spawn_order` is True. Optional methods:
+
+    - `make_worker()` returns state that one worker keeps, for `execute(task, worker, context)`.
+    - `get_priority(task)` returns an integer. Of the waiting tasks, that with the least runs first.
+    - `report(result)` returns the job's result. As `report(result, context)`, it can read shared objects.
+    - `set_up(context)` returns the first round.
+    - `set_up_next_round(round, result, context)` returns the next round, or None to end the job.
+
+    Keys, items, witnesses and what `report` returns consist of None, numbers, strings, bytes, built-in
+    containers, NumPy arrays and scalars, enums, named tuples and dataclasses. Anything else raises TypeError,
+    and a NaN that would be compared raises ValueError. Keys that are equal in Python are one key. Arrays are
+    compared by shape and elements. An item or a witness cannot have its own `__lt__`, as a Fraction has.
+
+    A NumPy scalar returns as a Python number, a frozenset as a set, and a dict with sorted keys. In
+    result.json, a value without a JSON form is an object such as {"$tuple": [1, 2]}.
+    """
 
     preserves_spawn_order: ClassVar[bool] = False
 
@@ -46,11 +63,15 @@ class Tree(PythonSearch):
 
     @abc.abstractmethod
     def make_children(self, *arguments: Any, **keywords: Any) -> Any:
-        """Yield or return the children of a state, the most promising first."""
+        """Yield or return the children of a state, the most promising first. All are made at once."""
 
 
 class Enumeration(Tree):
-    """Combines a result over all states, each of which counts once."""
+    """Combines a result over all states, each of which counts once. Optional methods:
+
+    - `get_solution(state)` returns a line for the file of the option `solutions`, or None.
+    - `get_key(state)` returns a key. Exactly one state with each key is visited.
+    """
 
     @abc.abstractmethod
     def visit(self, state: Any, /) -> Any:
@@ -66,7 +87,17 @@ class Enumeration(Tree):
 
 
 class Fold(Tree):
-    """Computes the value of each state from those of its children, and returns that of the root."""
+    """Computes the value of each state from those of its children, and returns that of the root.
+
+    A value is any object that can be pickled, and that of the root must be a valid item (see Search). The
+    methods return new values, and change no argument. Each steal leaves some pickled states in memory until
+    the job ends. Optional methods:
+
+    - `combine_values(state, total, value)` returns the new total. It must be associative and commutative, and
+      is `total + value` by default.
+    - `finish_value(state, total)` returns the value of `state`, once `total` includes all of its children.
+    - `get_key(state)` returns a key by which each worker memoizes the values.
+    """
 
     @abc.abstractmethod
     def get_initial_value(self, state: Any, /) -> Any:
@@ -85,7 +116,10 @@ class WitnessTree(Tree):
 
 
 class Decision(WitnessTree):
-    """Finds any one solution, and then stops all nodes."""
+    """Finds any one solution, and then stops all nodes. The result has `is_found` and `witness`.
+
+    The optional methods `get_key` and `get_cost` are as in BranchAndBound.
+    """
 
     @abc.abstractmethod
     def is_solution(self, state: Any, /) -> Any:
@@ -96,7 +130,19 @@ class Decision(WitnessTree):
 
 
 class BranchAndBound(WitnessTree):
-    """Finds an optimal solution. `make_children` may take the worst value that is still of interest too."""
+    """Finds an optimal solution. The result has `optimum` and `witness`.
+
+    Set `goal = "maximize"` to maximize, and `value_type = int` for integers of 64 bits. The options of
+    docs/skeletons.md are keyword arguments of `run`, such as `best=20` or `gap=0.01`. Optional methods:
+
+    - `make_children(state, threshold)` also takes the worst value that is still of interest.
+    - `find_initial_solution()` returns `(value, witness)` or None.
+    - `get_proven_bound(state)` is like `get_bound`, but only for reports and the best-first order.
+    - `evaluate_witness(witness)` returns its value, or None if it is infeasible. `Job.propose` needs it, and
+      so does the option `initial_solution`: a witness, or the pathlib.Path of a result document.
+    - `get_key(state)` returns a key. Exactly one state with each key is visited.
+    - `get_cost(state)` returns a number. A state is dropped if one with its key has no greater cost.
+    """
 
     goal: Literal["minimize", "maximize"] = "minimize"
     value_type: type[float] | type[int] = float
