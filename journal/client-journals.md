@@ -1,6 +1,8 @@
 # Client journals
 
-Known issues K1 and K2: announced leaves lost acknowledged updates whenever the state did not fit the notice, on the links or on the storage. Models found both with
+[Output commit](output-commit.md) has replaced this design.
+
+Announced leaves lost acknowledged updates whenever the state did not fit the notice, on the links or on the storage. Models found both with
 real processes: 2,768 of 2,784 increments were lost on links of 1.5 MB/s. Tasks can run again and clients' operations cannot, but those are small.
 
 ## Options

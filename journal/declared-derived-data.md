@@ -32,7 +32,7 @@ longer waives the comparison of mathematical functions, because most declaration
 | Every `make_search` declares | Sound and simplest, but it breaks every program that only returns a skeleton, such as all five such examples. Used for all other searches. |
 | Compare the executable's writable segments | The runtime's own threads change them meanwhile. |
 | Run `make_search` again in a forked child without threads | Doubles its time, memory and side effects. |
-| Separate the program's variables by link order | mold does not keep that order. It also makes global symbols local, so the binding does not help either. |
+| Separate the program's variables by link order | mold does not keep that order. It also makes global symbols local, so the binding does not help either. The order of the symbol table only [tells local variables of equal names apart](bugs/variable-named-like-one-of-openssl.md). |
 | Hash the variables of the symbol table, except those of the library's namespaces and of the archives of a portable program | Chosen for skeletons. The error names the variable. Without a symbol table, the declaration is required. |
 
 That test first followed no pointer, so `make_search` could overwrite the elements of a static `std::vector` unnoticed, and the result was wrong.

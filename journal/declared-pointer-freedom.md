@@ -3,7 +3,7 @@
 ## Problem
 
 C++20 cannot list private fields. The library inferred them from a constant bit cast, the spelling of a value, the alignment, Clang's `__builtin_dump_struct`, and two
-probes of GCC's optimizer. [Ten of 100 generated classes](bugs/k9-hidden-pointers.md) with an array of pointers and one of `char` still passed.
+probes of GCC's optimizer. [Ten of 100 generated classes](bugs/hidden-pointers.md) with an array of pointers and one of `char` still passed.
 
 ## Options
 

@@ -1,5 +1,7 @@
 # Nodes that compute differently
 
+[Declared derived data](declared-derived-data.md) has replaced most of this design.
+
 **Problem.** A `make_search` that sorts by values of `sin` gave 10,268,935 for 10,349,536 when glibc used no FMA on one node. Of 65,536 arguments, these many give another value with
 `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-FMA4` (glibc 2.36):
 

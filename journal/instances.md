@@ -2,7 +2,7 @@
 
 ## Problem
 
-A lab solves hundreds of instances of very uneven difficulty. One job for each wastes the cluster on the easy ones. One search over all of them needed 68 lines of pruning by hand,
+A parameter study has hundreds of instances of very uneven difficulty. One job for each wastes the cluster on the easy ones. One search over all of them needed 68 lines of pruning by hand,
 kept 16 cores 85% busy, and showed no result before the last. Each instance should have its own result, incumbent and bound, exactly once, a second after its last task.
 
 ## Where the instances live

@@ -1,6 +1,6 @@
 # Runs on many machines
 
-docs/performance.md has the figures. This file has the path to them. About 970 core-hours were used.
+docs/performance.md has the figures. This file has the path to them.
 
 ## Steps
 
@@ -40,7 +40,7 @@ It is now the default. An earlier measurement elsewhere, in which nice 19 double
 
 ## 600 machines
 
-The remaining budget could not pay for a second run on 1,000 machines, whose start alone costs about 200 core-hours. With reports through the
+There was no second run on 1,000 machines. With reports through the
 tree and the cheaper steals, 600 machines gave p99 figures of 294 ms for joins and 430 ms for leaves, and no false eviction. The plan's first run
 was meant to have 300 joiners at once, but the command reached some machines up to 12 s late, so only its leave is reported. The tens of machines
 got their command up to 8 s late, which cost the first static run about 0.15 points.
@@ -82,7 +82,7 @@ all contacts refuse, because a job with fixed ports can restart at those address
 
 ## Deep trees, closures and slow nodes (commits dfac245 and a0af672)
 
-About 177 core-hours. docs/performance.md has the figures of `deep_tree.toml` and `slow_nodes.toml`.
+docs/performance.md has the figures of `deep_tree.toml` and `slow_nodes.toml`.
 
 - **T3L.** The simulator had predicted 84.7% after scaling, and three runs gave 83.9% to 85.0%. Waiting fell from 21% to 7.5%, but preemption rose from 3.8% to 6.1%, since a node now gets 80 steal
   requests per second instead of 39. The rest of the gap to a bushy tree is split between those two. A file update reached the machines during the third run of 0.1.0, which lies between its other two.
@@ -96,8 +96,6 @@ About 177 core-hours. docs/performance.md has the figures of `deep_tree.toml` an
 - The statistics showed 85% of that closure's time as repeated work: a publication overwrote the time that a worker had been paused for its partitions.
 
 ### After the fixes (commit ce76bf4)
-
-About 43 core-hours.
 
 - With the copy order of handover-order.md, both puzzle runs ended exactly in their first run. Leavers still use their whole notice, and 20 of 82 were killed at its end, although they should exit at 95% of it.
   Progress nearly stops for 15 to 30 s after the largest leave. Joiners waited up to 3.6 s. In the run with a change every 10 s, the founder was evicted as silent 3 s after the start. None of these is traced.

@@ -39,3 +39,9 @@ when it takes the result, so the network thread never grows a table.
 
 The first version of `find` took 19 ns, and 43% of its samples were one stalled load: the returned `std::optional` was stored by bytes and loaded as a word. The operations are now inlined. An `update_min` that
 stores probes its bucket twice, and misses the goal by 5 ns. With the generation tied to the phase index alone, the test of a fenced node counts 2,000 tasks for 3,000.
+
+## Memoized values
+
+R36 empties a cache at every leave, rollback and round, because an entry may say "visited". A value that depends only on its key needs none of that, and [a `Fold`](fold.md) would
+recompute its components after each leave. The library cannot tell the two uses apart, so `MemoCache` is a second type on the same store, whose entries last as long as the process.
+`check` keeps those entries through its rollbacks, so a "visited" mark in one shows as a different result. The gain under churn was not measured.

@@ -31,7 +31,7 @@ The verdicts are from an exhaustive model with two shards, three calls and two r
 ## What failed
 
 - At first a saved snapshot released the replies that it covers, even without their records. A fallback to the previous snapshot could then not notice the loss, since only records state what replies have required.
-- Snapshots for waiting clients paused for as long as the previous one had lasted. Under a simulated partial partition one waited 7.8 s for evictions, and the clients then waited another 7.8 s. The pause is now the shorter of the last two.
+- Snapshots for waiting clients paused for as long as the previous one had lasted. Under a simulated partial partition one waited 7.8 s for evictions, and the clients then waited another 7.8 s. The shorter of the last two durations avoided that, but any variation then raised the snapshots' share of the time above one half. The pause is now the last duration, and at most 1.5 times the one before.
 - A client that saw a new run end, while it was still asking for its old results, indexed beyond its streams. The first sweep with `--kills` crashed on it.
 - The new timing exposed a race that 7f20d8b has in 3 of 40 seeds of one scenario: a late leaver became the only voter, behind a broken link (R154).
 
@@ -50,4 +50,4 @@ Each of 14 deliberate defects, such as a missing stamp, barrier or rewrite, fail
 
 - The first reply of a run, of a split's new half and of a new home waits for a snapshot of the whole job.
 - A client's batches to one shard complete in order, so one that waits for a snapshot delays that client's later ones.
-- Beside a `--seed` member nothing is logged. Journals of up to 512 KiB used to survive an announced leave there.
+- Beside a `--seed` member nothing was logged at first, although journals of up to 512 KiB used to survive an announced leave there. [Writers](storage-writers.md) removed that cost.

@@ -251,7 +251,7 @@ operations, 97.0% efficiency, and joiners within 0.45 s. The clock tolerance was
 
 ## The fourth check
 
-A helper that wrote none of the code made 39 records of 7977629 on 12 CPUs, which it shared with CI. In one, the recorder crashed. The other 38 have 5,099 starts,
+A model that wrote none of the code made 39 records of 7977629 on 12 CPUs, which it shared with CI. In one, the recorder crashed. The other 38 have 5,099 starts,
 2,138 kills and 1.47 million client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
 
 Beside `tools/promises`, it used an irregular tree whose checksums depend on the problem, the round's input and the tasks' payloads, with accumulators and registers.
@@ -307,7 +307,7 @@ no task existed; that is inferred from the times. The other five took 2.01 to 2.
 
 ## The fifth check
 
-Another helper that wrote none of the code ran each scenario of the fourth check on ac45695 with fresh seeds, though not at every node count. Up to 14 jobs shared 10 CPUs, which were
+Another model that wrote none of the code ran each scenario of the fourth check on ac45695 with fresh seeds, though not at every node count. Up to 14 jobs shared 10 CPUs, which were
 saturated at times. The 26 complete records have 3,348 starts, 969 kills and 759,000 client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
 
 | Scenario | Nodes, seed | Failed |
@@ -341,7 +341,7 @@ The late joins are the first eight nodes, for which no task existed during 147 s
 
 ## The sixth check
 
-A further helper that wrote none of the code ran every scenario of the fifth check on 7d39b69 with fresh seeds, and repeated no run. Seven jobs at a time shared 10 CPUs, which were 66% to 99% busy, and saturated
+A further model that wrote none of the code ran every scenario of the fifth check on 7d39b69 with fresh seeds, and repeated no run. Seven jobs at a time shared 10 CPUs, which were 66% to 99% busy, and saturated
 for about four minutes while the 40 nodes ran. The 26 records have 3,543 starts, 1,077 kills and 862,000 client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
 Joins in the last 5 s of a search are counted too. Only the records of `tools/promises` measure efficiency and memory.
 
@@ -377,7 +377,7 @@ All figures here are simulated.
 
 ## Checks of 313cfbe
 
-Another helper that wrote none of the code ran the two scenarios with large inputs once each. Snapshots and joins (8, 847631) passed, with all workers busy within 1.33 s. With 15 restarts (6, 978070), the result
+Another model that wrote none of the code ran the two scenarios with large inputs once each. Snapshots and joins (8, 847631) passed, with all workers busy within 1.33 s. With 15 restarts (6, 978070), the result
 was right, and restarting nodes took up to 5.7 s, of which 5 s are the documented wait.
 
 **A stale duplicate can set the piece timeout to 8 s** (simulated, three seeds). The source is paused for 2.5 s, and the joiner continues from another member until it is isolated for 2.1 s. The interval before the

@@ -1,7 +1,7 @@
 # Tests and checkers that were changed or replaced
 
 A fault test may be replaced only by one as strict. This is a review of every modification and deletion in `tests`, `simulator` and `tools/promises` since release 0.1.0
-(86cb869), including later changes to tests that are new. The verdicts are model-labelled, by a reviewer that wrote none of the reviewed changes. Where a change
+(86cb869), including later changes to tests that are new. The verdicts are model-labelled, by a model that wrote none of the reviewed changes. Where a change
 looked like a relaxation, the earlier form was run against the new code. Added tests and assertions, and changes that only follow a renamed interface, are not listed.
 
 ## Weakened
@@ -87,7 +87,7 @@ Another model, which wrote none of these changes, judged them at 619a17d by read
 | `R88UpdatesOfBothHalvesOfASplitShardCountOnce` | It splits by joins instead of by 12 MB of client writes, since a journal holds 512 KiB. | As strict for a split. **Weakened** in volume, which is a known issue. |
 | `R90LeaversThatCannotCopyTheirShardKeepItsUpdates` | It accepts a `lifeline restart`. | As strict together with the scenario of R89 for leavers that exit. |
 | `ReportsAWriteThatARepeatedTaskWouldReplace`, `test_copy_of_the_directory_replays_its_journals` | They assert the conflict, and the blocked start. | As strict. |
-| `UploadingClient.WaitsForAPrimaryThatAnswers` | The fixture answered the renewal of a session with routes, which hid a request for routes on the data lane. | **Weakened, restored** as the reviewer proposed. |
+| `UploadingClient.WaitsForAPrimaryThatAnswers` | The fixture answered the renewal of a session with routes, which hid a request for routes on the data lane. | **Weakened, restored** as the reviewing model proposed. |
 | `test_wait_and_watch_outlive_their_seed` | Its job of 6 s could end before the second leave, and now ends when the test releases it. | As strict, by a further model: every assertion remains. |
 | The four tests of damaged or outdated journals, as restored | See above. | Stricter assertions, by a further model. **Weaker** in two ways: the blocked start may take 90 s instead of 60 s, and no leave overlaps the load of the older snapshot. |
 

@@ -120,7 +120,7 @@ Two loops appeared in directed tests. With two of three racks silent, the planne
 the members that it has just chosen first. Two coordinators behind a broken link moved replicas away from each other, 12 views in 300 ms; a suspect that answers
 some voter now does not count as silent.
 
-The test of the delayed `SyncReply` was rewritten, since no view turns a backup into a learner now. Its reviewer found that the new one is rejected by an earlier
+The test of the delayed `SyncReply` was rewritten, since no view turns a backup into a learner now. A model that reviewed it found that the new one is rejected by an earlier
 condition, and no longer reaches the guard. The guard stays.
 
 ## A silent primary of all spare shards

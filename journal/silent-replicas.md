@@ -16,4 +16,4 @@ under 0.7 s, or under 1.6 s if the silent node coordinates, since its successor 
 
 **Not done.** A round still waits for a silent node, and keeps 0.56, since its task shard and its reply to the waves are needed. Taking both over needs a member that is outside the tree and the placement, which is most of an eviction.
 
-The test of frequent pauses stays an expected failure. Its nodes are stopped for 13.9% of the granted time, so [no runtime reaches 85%](bugs/known-k27-efficiency-with-pauses.md) in it while it loses 4.5% without pauses.
+The test of frequent pauses stays an expected failure. Its nodes are stopped for 13.9% of the granted time, so [no runtime reaches 85%](bugs/efficiency-with-pauses.md) in it while it loses 4.5% without pauses.

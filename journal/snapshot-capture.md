@@ -34,7 +34,7 @@ copy of every large value. So captures got `clone()`, which copies one pointer p
 The price: backups now also encode their partial result, and keep the old version of changed pages.
 
 Not built: resuming one shard in the middle. Replicas yield different pieces for the same state, since hash order and page layout differ. So a shard
-is never saved if [no replica stays](bugs/k6-shard-outlasts-its-primaries.md) for its write time. That shows as a stale snapshot.
+is never saved if [no replica stays](bugs/shard-outlasts-its-primaries.md) for its write time. That shows as a stale snapshot.
 
 ## No timeout while bytes are written
 

@@ -1,5 +1,7 @@
 # Snapshots and the restart marker
 
+[Snapshots that finish](snapshot-capture.md) has replaced the capture, and [output commit](output-commit.md) the marker.
+
 The first three sections and "When every node leaves" describe release 0.1. [snapshot-capture.md](snapshot-capture.md) and
 [parallel-restore.md](parallel-restore.md) say what replaced them, and why.
 

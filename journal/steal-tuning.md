@@ -37,7 +37,7 @@ packets on busy nodes. The delay before sharing helps only rounds too short to d
 | `--replicas 1` | 445 (368–488) | 308 (297–326) | 1,109 (1,089–1,273) | 4,832 |
 | 1 × 16, for comparison | 261 (249–295) | | 842 (801–877) | 4,834 (4,565–4,900) |
 
-In a second session a deferral of 10 ms gave 534 against the default's 548. With it, sharing only after 300 µs gave 535,
+In a second series a deferral of 10 ms gave 534 against the default's 548. With it, sharing only after 300 µs gave 535,
 and half bags gave 530, or 1,274 (1,229–1,404) against 1,360 (1,328–1,405) with the scalar hash. Four attempts without
 spinning gave 522 and 1,233 (1,200–1,398). So no default changed. Stealing early halves the waiting on T3XXL, from
 3.5% to 1.8%, but its time stays within the range. A minimum split looks best with the scalar hash, in three runs; it

@@ -40,7 +40,7 @@ A replica applies an entry before its commit. Requiring a fully committed log fa
 
 ## `destroy` (R281)
 
-The design called for a generation in each reply. The phase index suffices: a `destroy` commits on all replicas before its phase ends, so a replica of a later phase's view has it. A generation is needed only to keep entries across rounds.
+The first plan had a generation in each reply. The phase index suffices: a `destroy` commits on all replicas before its phase ends, so a replica of a later phase's view has it. A generation is needed only to keep entries across rounds.
 
 | Option | Verdict |
 |---|---|

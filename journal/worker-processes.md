@@ -2,7 +2,7 @@
 
 ## Problem
 
-The lab's energy functions are Fortran with `SAVE` arrays, or Python. On threads, a low-autocorrelation search in Fortran gave the energy 27 for 39, and NumPy ran four times
+Energy functions are often Fortran with `SAVE` arrays, or Python. On threads, a low-autocorrelation search in Fortran gave the energy 27 for 39, and NumPy ran four times
 slower on four workers than on one. One node for each core avoids both, but 1,000 machines would be 64,000 members, and a crash of user code would cost a replica.
 
 ## Where to cut

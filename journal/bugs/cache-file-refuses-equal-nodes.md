@@ -1,6 +1,6 @@
 # A cache of `make_search` got equal nodes refused
 
-- **Found by.** A model that tested the [comparison of files](k10-private-derived-data.md).
+- **Found by.** A model that tested the [comparison of files](private-derived-data.md).
 - **Symptom.** The founder read an input and wrote a cache. Every joiner read both and was refused, and so was the node that resumed the job.
 - **Cause.** One sum covered all files, and only a node that had read none was exempt.
 - **Fix.** [Each name is compared by itself](missing-input-file-is-not-compared.md), and a file that `make_search` creates is no input.

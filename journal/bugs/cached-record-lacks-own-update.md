@@ -6,7 +6,7 @@
 
 **Cause.** `update` improved the worker's own bound at once, and the record only with the home's announcement.
 
-**Fix.** The cached record [includes the worker's own](k31-cached-record-below-bound.md).
+**Fix.** The cached record [includes the worker's own](cached-record-below-bound.md).
 
 **Cost.** None.
 

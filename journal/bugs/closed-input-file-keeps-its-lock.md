@@ -1,6 +1,6 @@
 # A file that `make_search` had closed stayed locked
 
-- **Found by.** A model that tested the [comparison of files](k10-private-derived-data.md).
+- **Found by.** A model that tested the [comparison of files](private-derived-data.md).
 - **Symptom.** A `make_search` that released a shared `flock` by `fclose`, and then took an exclusive one, hung.
 - **Cause.** The library kept a duplicate of the descriptor, which shares the lock.
 - **Fix.** Small files are hashed at once. A large one is opened again through `/proc/self/fd`.

@@ -1,4 +1,4 @@
-# A deferred client request blocks the tasks of its shard (open)
+# A deferred client request blocks the tasks of its shard
 
 - **Found by.** A model that tested the [fix of a livelock](task-trials-starve-clients.md).
 - **Symptom.** On one node, a client pipelined updates of 3 s to five objects of 15 MB. Another updated a small object on another shard, and waited 12 to 22 s for a reply.
@@ -7,3 +7,5 @@
   the later requests for its shard until the reservations of the other shards end.
 - **Attempts.** No fix was tried. 8f4a60a is kept, because the livelock was worse: the client got no reply, and in some runs no task completed.
 - **Test.** `ClientJournals.DeferredClientRequestDelaysNoTask`, an expected failure. Its control is `SlowUpdatesOfOtherShardsDelayNoTask`.
+
+**Later.** [Output commit](../output-commit.md) deleted the client journals, and R141 and this test with them. The control remains.

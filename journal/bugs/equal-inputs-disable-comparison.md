@@ -1,6 +1,6 @@
 # Two equal inputs ended the comparison of all files
 
-- **Found by.** A model that tested the [comparison of files](k10-private-derived-data.md).
+- **Found by.** A model that tested the [comparison of files](private-derived-data.md).
 - **Symptom.** `make_search` unpacked two inputs in turn to one file. They were equal on the founder only. The joiner was admitted, and the result was wrong.
 - **Cause.** Each distinct version added its name to the hash of the names, so the nodes seemed to have read other files. By reading, a second version of equal size within one tick of the file system's clock was also not hashed.
 - **Fix.** Each path counts once, with the set of its contents. A first version used their sequence, which [refused equal nodes](order-of-inputs-refuses-nodes.md). A timestamp identifies a version only once it is 3 s old.

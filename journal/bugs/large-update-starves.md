@@ -1,4 +1,4 @@
-# Busy clients starve an update with a large result (open)
+# Busy clients starve an update with a large result
 
 **Found by.** A model that tested typed clients.
 
@@ -14,3 +14,5 @@ In the second, its sender also spaced that retry. With both, 320 later updates s
 The queue also needs a timeout, or a killed client at its head would block all others.
 
 **Test.** `LargeReplies.BusyWritersStarveNoUpdate` is expected to fail.
+
+**Later.** The oldest waiter may [exceed the limit once it has been overtaken](../uncommitted-updates.md#starvation-by-large-results), and the test passes.

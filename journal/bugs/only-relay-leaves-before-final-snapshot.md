@@ -11,6 +11,6 @@ Beside a staying member that answers, the rule does not apply: a late relay coul
 
 **Cost.** Those leavers exit later, at most at three quarters of their notice.
 
-**Still open.** With 48 MiB on links of 200 Mbit/s, as in the tester's case, R160 saved none of 3 jobs, and none of 3 together with the notice in the join request (R152). The three were evicted before the relay had all copies, and returned behind the same links.
+**Still open.** With 48 MiB on links of 200 Mbit/s, as in the first reproduction, R160 saved none of 3 jobs, and none of 3 together with the notice in the join request (R152). The three were evicted before the relay had all copies, and returned behind the same links.
 
 **Tests.** `PartialPartition.R160LeaverWithoutReplicasRemainsAsARelay`, and the expected failure `AllNodesLeaveBesideARelayOnSlowLinks`.

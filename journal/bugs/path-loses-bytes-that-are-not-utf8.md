@@ -8,7 +8,7 @@
 the same defect.
 
 **Fix.** Such a path is also stored as an array of bytes. For a `job.json` of an earlier release, the components come from the path in the
-problem, unless the job's files exist only under the recorded name. A tester found that the first version lost those.
+problem, unless the job's files exist only under the recorded name. A model found that the first version lost those.
 
 **Cost.** None.
 

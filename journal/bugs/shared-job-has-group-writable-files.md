@@ -2,7 +2,7 @@
 
 **Found by** a model that tested e13a3b1.
 
-**Symptom.** With umask 002 and `lifeline share`, a colleague could write to both.
+**Symptom.** With umask 002 and `lifeline share`, any member of the group could write to both.
 
 **Cause.** They were created with the umask alone.
 

@@ -1,6 +1,6 @@
 # A stalled file server stopped all workers
 
-- **Found by.** A model that reviewed the [check for late writes](k11-late-input-write.md).
+- **Found by.** A model that reviewed the [check for late writes](late-input-write.md).
 - **Symptom.** No task ran while the server of an `InputFile` stalled, although all its pages were in memory.
 - **Cause.** Each publication called `fstat`, which asks the server.
 - **Fix.** Workers compare cached attributes, which is exact for a local file. Each checkpoint waits for a check that asks the server, on a thread of

@@ -9,7 +9,7 @@
 **Fix.** The submitter cancels only if every member of the run answers and no shard waits for an evicted replica, or if no member answers
 and no restart marker is in force.
 
-A second tester showed that this missed the limit of three failed submissions: new nodes exit 75 behind the silent run, and the submitter
+A second model showed that this missed the limit of three failed submissions: new nodes exit 75 behind the silent run, and the submitter
 then cancelled everything. A lower `--max-nodes` cancelled suspended jobs too. Neither does now. A job that `squeue` has stopped listing is
 still cancelled.
 

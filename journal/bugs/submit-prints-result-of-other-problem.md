@@ -11,7 +11,7 @@ and exited 0.
 a new job need not run on the submitting machine, so there any failure but the refusal is only a warning, and the result stays unchecked.
 
 **Failed attempt.** The check after every job. It withheld the right result if the program had been rebuilt meanwhile or loaded other
-libraries on the submitting machine, as a tester showed.
+libraries on the submitting machine, as a model showed.
 
 **Cost.** One start of the program on the submitting machine, if another process has founded the job.
 

@@ -10,5 +10,5 @@
 - **Cost.** A node with arguments reads the directory's state once more.
 - **Test.** `test_problem_of_version_2_with_an_empty_reserved_set_resumes`, `test_ising_job_of_version_1_with_two_components_resumes_with_its_arguments`
 
-A later tester noted that `restart --from-root` brought the refusal back, since only the latest listed snapshot showed the release. Any
+A model later noted that `restart --from-root` brought the refusal back, since only the latest listed snapshot showed the release. Any
 snapshot in the directory now does: `test_problem_of_version_2_accepts_its_arguments_after_a_restart_from_the_root`.

@@ -10,7 +10,7 @@ The checkpoint and the flush took 8.8 s, which left no time for the eviction of 
 
 ## Fix
 
-A busy shard flushes after five checkpoint intervals instead of ten. The tester's script then measured a lag of 6.5 s.
+A busy shard flushes after five checkpoint intervals instead of ten. The reproducing script then measured a lag of 6.5 s.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Nodes with different private data were admitted (partly open)
+# Nodes with different private data were admitted
 
 - **Found by.** A model that read e13a3b1.
 - **Symptom.** `make_search` read a file, or an environment variable, into a private field. A node with another value was admitted, and the result was wrong.
@@ -17,3 +17,5 @@
 - **Test.** `test_node_with_other_private_derived_data_changes_no_result`, `test_node_with_other_environment_in_private_fields_changes_no_result`,
   `test_nodes_with_an_equal_file_and_other_machine_variables_are_admitted`, and the expected failure
   `test_node_with_another_directory_listing_in_private_fields_changes_no_result`
+
+**Later.** [Declared derived data](../declared-derived-data.md) replaced these wrappers and their tests.

@@ -1,0 +1,161 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. The files describe the time at which they were written; [the manual](../docs/architecture.md) describes the present.
+[bugs/](bugs) has one note for each bug, named after its symptom. All testers and reviewers were language models.
+
+## Membership and failures
+
+- [Failure detection: round trips between the nodes that can block each other](failure-detection.md)
+- [Congestion and silence: a lease is counted in round trips (R250)](congestion-and-silence.md)
+- [A refused connection is no proof of an exit](refused-connections.md)
+- [Reports through the tree](report-tree.md)
+- [Joins while another node is silent](silent-joins.md)
+- [A live replica is evicted before its peers crash](evicted-replicas.md)
+- [Silent replicas of object shards](silent-replicas.md)
+- [Stragglers: a node measures itself against its neighbors, and leaves](stragglers.md)
+- [A loaded link is judged by the job's own traffic](link-speed-from-traffic.md)
+- [Losing the founder, and load on the file server](founder-loss.md)
+- [Rules that seem to exist only to avoid a restart](rules-that-avoid-a-restart.md)
+
+## Replication and placement
+
+- [Replication: adopt the longest log, and never undo an entry](replication-log.md)
+- [Placement of replicas](placement.md)
+- [The order of copies in a handover](handover-order.md)
+- [Task shards retire](shard-retirement.md)
+- [Letting a pool grow, and placing it evenly](shard-splits.md)
+- [Copies of object shards as pages](page-copies.md)
+- [Nodes with little memory](small-nodes.md)
+- [Flat memory under churn](memory.md)
+- [Taking the objects off the network thread](executor.md)
+
+## Network
+
+- [Transport](transport.md)
+- [Flow control](flow-control.md)
+- [Fewer packets and connections in large jobs](two-hop-routing.md)
+- [Results of any size](large-messages.md)
+- [Large values travel outside the view](large-values.md)
+
+## Tasks, steals and rounds
+
+- [The worker pool](worker-pool.md)
+- [Tasks that block on shared objects](blocked-workers.md)
+- [Searches without parallelism, and one node against OpenMP](chains.md)
+- [What a remote steal costs](steal-cost.md)
+- [Stealing before running out](steal-policy.md)
+- [Remote steals, short rounds and start-up](steal-tuning.md)
+- [Running stolen chunks before the commit](speculative-steals.md)
+- [Termination: waves that wait, and phases](termination.md)
+- [Short rounds](short-rounds.md)
+- [Starting and ending a round in few message delays](round-latency.md)
+- [Large checkpoints, results and reports](large-checkpoints.md)
+- [Joins while the pending tasks are large](large-tasks.md)
+- [Large results](large-results.md)
+- [Tasks travel to their keys](unique-tasks.md)
+- [The checkpoints of a saturated closure](checkpoint-lag.md)
+
+## Shared objects
+
+- [Requests to objects](object-requests.md)
+- [Storing and moving objects](object-storage.md)
+- [Deferred updates and bounds](deferred-updates.md)
+- [A repeated task must not see its own past](repeated-tasks.md)
+- [A repeated task undoes a client's update](uncommitted-updates.md)
+- [Reads that share packets](read-batches.md)
+- [Table reads at memory speed](table-reads.md)
+- [A node's cache, and remembered table entries](node-cache.md)
+- [Releasing constants](constant-collection.md)
+- [Type ids](type-ids.md)
+
+## Snapshots, clients and the job directory
+
+- [Snapshots and the restart marker](snapshots.md)
+- [Snapshots that finish](snapshot-capture.md)
+- [The final snapshot when all nodes leave (R31, R32)](final-snapshot.md)
+- [Few and incremental snapshots](incremental-snapshots.md)
+- [The parallel restore](parallel-restore.md)
+- [Members without the job directory](storage-writers.md)
+- [Output commit](output-commit.md)
+- [Model checking of output commit](output-commit-model.md)
+- [The files of the client log](client-log-files.md)
+- [Suspected losses of clients' updates](client-loss-leads.md)
+- [Client journals](client-journals.md)
+- [A replay of client journals that is deferred to each update's round](deferred-journal-replay.md)
+- [The job directory](job-directory.md)
+- [Job identity](job-identity.md)
+- [Saved work in a job directory](saved-work.md)
+- [Leads about the job directory that did not reproduce](leads-not-reproduced.md)
+- [The job directory on NFS](nfs.md)
+- [Streaming solutions exactly once](solution-stream.md)
+- [Where the partial solution file lies](solution-location.md)
+
+## User code
+
+- [The simple interface, and long tasks behind short ones](simple-interface.md)
+- [Optional members are found by name](optional-members.md)
+- [The codec accepts only what it reproduces](exact-codec.md)
+- [A class that is copied as bytes is declared free of pointers](declared-pointer-freedom.md)
+- [Numbers are exact, or the job fails](exact-numbers.md)
+- [Nodes that compute differently](derived-data.md)
+- [Declared derived data, and one order of start-up](declared-derived-data.md)
+- [Shared libraries in the program's fingerprint](program-fingerprint.md)
+- [Mapped input files](input-files.md)
+- [Long tasks](long-tasks.md)
+- [Child processes, and tasks that outlast a notice](child-processes.md)
+- [Crashes of user code, and `replay`](user-code-crashes.md)
+- [Tasks that exhaust a node's memory](memory-exhaustion.md)
+- [Worker processes](worker-processes.md)
+- [The Python binding](python.md)
+- [Changes to imported Python modules](module-state.md)
+
+## Skeletons and solvers
+
+- [The skeletons](skeletons.md)
+- [Skeletons that change one state in place, and skeletons with keys](moves.md)
+- [Folds](fold.md)
+- [The K best solutions](best-solutions.md)
+- [Best-first search](best-first.md)
+- [The proven bound](proven-bound.md)
+- [Many instances in one job](instances.md)
+- [The maximum clique search](clique.md)
+- [The columns of an edge list are declared](edge-list-columns.md)
+- [The knapsack search](knapsack.md)
+- [The Ising search](ising.md)
+- [The UTS kernel](uts-kernel.md)
+
+## Tools
+
+- [The node process and the launcher](node-process.md)
+- [The schedule format](schedule-format.md)
+- [`APP check`](search-check.md)
+- [Estimating progress](progress-estimate.md)
+- [Recording the timeline](timeline.md)
+- [The Slurm submitter](slurm-submitter.md)
+
+## Tests
+
+- [The simulator: its model, what it found, and what it measured](simulator.md)
+- [Checking that a loss was unavoidable](avoidable-losses.md)
+- [Simulating the succession of runs](succession-simulator.md)
+- [The program generator](program-generator.md)
+- [The promise check and the outage tests](promise-check.md)
+- [Tests and checkers that were changed or replaced](replaced-tests.md)
+- [New-user trial](new-user-trial.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [What the peers of the benchmark are](benchmarks.md)
+- [Runs on many machines](many-machines.md)
+- [A closure on 200 machines](closure-on-200-machines.md)
+
+## The project
+
+- [Design review](design-review.md)
+- [Audit against the dependencies' documentation, and of the caveats](audit.md)
+- [Making the structure checkable](code-structure.md)
+- [What the users' manual says, and where the rest went](users-manual.md)
+- [The pages on the internals](internals-manual.md)
+- [Build and installation](build.md)
+- [CI filled its disk](ci-disk-space.md)
