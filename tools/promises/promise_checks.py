@@ -19,6 +19,7 @@ from run_record import Operation, RunRecord
 ACCUMULATOR_COUNT = 64
 CLAIM_STRIDE = 256
 TASKS_PER_SPAWNED_KEY = 48
+MAX_SPAWNED_KEY_COUNT = 32768
 MIN_SOLUTION_STRIDE = 2048
 MAX_SOLUTION_COUNT = 1024
 COST_MULTIPLIER = 2_654_435_761
@@ -30,6 +31,8 @@ MAX_OPERATION_WAIT_S = 15.0
 MAX_RESIDENT_MIB = 64
 MAX_RESIDENT_GROWTH_MIB = 4
 MAX_DESCRIPTOR_GROWTH = 16
+MAX_DIRECTORY_GROWTH_MIB = 8
+MAX_FILE_COUNT_GROWTH = 40
 MIN_SAMPLE_COUNT = 40  # A quarter of them outlasts a partition, during which a node dials more peers.
 
 
@@ -62,7 +65,7 @@ def compute_square_sum(last: int) -> int:
 def compute_expected_values(task_count: int, key_count: int, map_size: int) -> dict[str, object]:
     """Return the exact result of promise_search.cpp."""
     claim_count = min(key_count, -(-task_count // CLAIM_STRIDE))
-    spawned_key_count = -(-task_count // TASKS_PER_SPAWNED_KEY)
+    spawned_key_count = min(MAX_SPAWNED_KEY_COUNT, -(-task_count // TASKS_PER_SPAWNED_KEY))
     accumulators = compute_index_sums(task_count, ACCUMULATOR_COUNT)
     return {
         "task_count": task_count,
@@ -81,7 +84,7 @@ def compute_expected_values(task_count: int, key_count: int, map_size: int) -> d
 
 
 def check_result(record: RunRecord, settings: Settings) -> Iterator[str]:
-    """1. The result is exact, and needed no restart."""
+    """1. The result is exact, and only a kill of all nodes needed a restart."""
     if not record.results or any(document["state"] != "finished" for document in record.results):
         yield Violation(f"the job did not finish; result documents: {record.results[:1]}")
         return
@@ -93,8 +96,8 @@ def check_result(record: RunRecord, settings: Settings) -> Iterator[str]:
     for name, expected in compute_expected_values(*parameters).items():
         if values[name] != expected:
             yield Violation(f"{name} is {values[name]!s:.1000}, expected {expected!s:.1000}")
-    if (run_count := record.results[0]["statistics"]["run_count"]) != 1:
-        yield Violation(f"run_count is {run_count}, expected 1")
+    if (run_count := record.results[0]["statistics"]["run_count"]) != len(record.outage_times) + 1:
+        yield Violation(f"run_count is {run_count}, expected {len(record.outage_times) + 1}")
     counts = collections.Counter(item["event"] for node in record.processes for item in node.launcher_events)
     partition_count = sum(disruption.kind != "pause" for disruption in record.disruptions)
     yield (
@@ -196,6 +199,11 @@ def check_references(record: RunRecord, settings: Settings) -> Iterator[str]:
 
 def check_fencing(record: RunRecord, settings: Settings) -> Iterator[str]:
     """4. A node that is silent past its lease is fenced, its id is dead, and no other node is evicted."""
+    for run in record.split_by_run():
+        yield from check_fencing_of_run(run, settings)
+
+
+def check_fencing_of_run(record: RunRecord, settings: Settings) -> Iterator[str]:
     events = [(node, event) for node in record.processes for event in node.node_events]
     joins = [(event["node_id"], node) for node, event in events if event["event"] == "joined"]
     owners = dict(joins)
@@ -294,25 +302,28 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
 
 
 def check_resources(record: RunRecord, settings: Settings) -> Iterator[str]:
-    """Memory and descriptors are flat: each process's minimum in its last quarter against its second."""
+    """Memory, descriptors and the job directory are flat: minima of the last and second quarters."""
     series = [samples for samples in record.resource_samples if len(samples) >= MIN_SAMPLE_COUNT]
     if not series:
         yield Untested(f"no process has {MIN_SAMPLE_COUNT} samples")
         return
     finished_results = [document for document in record.results if document["result"]]
-    for name, divisor, unit, growth_limit, limit in [
-        ("resident_bytes", 2**20, "MiB", MAX_RESIDENT_GROWTH_MIB, MAX_RESIDENT_MIB),
-        ("descriptor_count", 1, "descriptors", MAX_DESCRIPTOR_GROWTH, math.inf),
+    directory_series = [record.directory_samples]
+    for all_samples, name, divisor, unit, growth_limit, limit in [
+        (series, "resident_bytes", 2**20, "MiB", MAX_RESIDENT_GROWTH_MIB, MAX_RESIDENT_MIB),
+        (series, "descriptor_count", 1, "descriptors", MAX_DESCRIPTOR_GROWTH, math.inf),
+        (directory_series, "byte_count", 2**20, "MiB of files", MAX_DIRECTORY_GROWTH_MIB, math.inf),
+        (directory_series, "file_count", 1, "files", MAX_FILE_COUNT_GROWTH, math.inf),
     ]:
         growth = peak = -math.inf
-        for samples in series:
+        for samples in all_samples:
             values = [sample[name] / divisor for sample in samples]
             count = len(values) // 4
             growth = max(growth, min(values[-count:]) - min(values[count:][:count]))
             peak = max(peak, *values)
-        sample_count = max(map(len, series))
+        sample_count = max(map(len, all_samples))
         message = f"{unit}: peak {peak:.1f}, largest growth {growth:.1f}, in up to {sample_count} samples"
-        if name == "resident_bytes" and any(result["result"]["map_size"] for result in finished_results):
+        if unit.startswith("MiB") and any(result["result"]["map_size"] for result in finished_results):
             yield Untested(f"{message}, including the map in the result")
         else:
             yield message if growth <= growth_limit and peak <= limit else Violation(message)

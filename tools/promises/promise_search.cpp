@@ -2,9 +2,9 @@
 //
 // Round 0 has one task for each index below task_count. A task sleeps, adds its index to an accumulator, and
 // proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. Every
-// 16th spawns two keyed tasks, and three distant tasks share each such key. A few long tasks are each the
-// only solution of a record of their own, so a rollback must not hide any. Round 1 has a single task, and
-// carries the result and the values of the shared objects to the report.
+// 16th spawns two keyed tasks, and at least three distant tasks share each such key. A few long tasks are
+// each the only solution of a record of their own, so a rollback must not hide any. Round 1 has a single
+// task, and carries the result and the values of the shared objects to the report.
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -21,6 +21,7 @@ constexpr std::uint64_t accumulator_count = 64;
 constexpr std::uint64_t claim_stride = 256;
 constexpr std::uint64_t keyed_stride = 16;
 constexpr std::uint64_t spawns_per_key = 3;
+constexpr std::uint64_t max_spawned_key_count = 32768;  // Bounds the state, so that growth shows a leak.
 constexpr std::uint64_t min_solution_stride = 2048;
 constexpr std::uint64_t max_solution_count = 1024;
 constexpr int solution_sleep_factor = 200;
@@ -141,7 +142,8 @@ struct PromiseSearch {
   }
 
   void spawn_keyed_tasks(std::uint64_t spawn_index, lifeline::Context<PromiseSearch>& context) const {
-    const std::uint64_t key = spawn_index % (((task_count - 1) / keyed_stride / spawns_per_key) + 1);
+    const std::uint64_t key =
+        spawn_index % std::min(max_spawned_key_count, ((task_count - 1) / keyed_stride / spawns_per_key) + 1);
     context.spawn_unique(key, {.begin = key, .kind = TaskKind::unique});
     context.spawn_if_better(
         key, spawn_index,

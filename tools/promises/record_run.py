@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import math
 import random
 import signal
 import sys
@@ -38,11 +39,15 @@ class FaultDriver:
         self.mean_gap_s: float = options.mean_gap_s
         self.faults = [fault for fault in options.faults if job.network or fault not in PARTITIONS]
         self.generator = random.Random(options.random_seed)
+        self.outage_interval_s: float = options.outage_interval_s
+        self.next_outage_time = time.monotonic() + self.outage_interval_s
 
     def run_steps(self, deadline: float) -> None:
         while time.monotonic() < deadline:
             for fault in self.generator.sample(self.faults, len(self.faults)):
                 self.job.wait_for_recovery()
+                if time.monotonic() >= self.next_outage_time:
+                    self.replace_all_nodes()
                 self.resize_job()
                 self.job.observe_nodes(self.generator.choice([0, 0.02, 0.1, 2.0]))
                 self.inject_fault(fault)
@@ -50,6 +55,18 @@ class FaultDriver:
                     self.job.start_node([])
                 self.job.observe_nodes(self.generator.uniform(0, 2 * self.mean_gap_s))
         raise TimeoutError("the job has not ended after three times --duration-s")
+
+    def start_nodes(self, arguments: list[str]) -> None:
+        for index in range(self.node_count):
+            self.job.start_node(arguments, is_long_lived=index >= self.node_count - LONG_LIVED_NODE_COUNT)
+        self.job.wait_for_recovery()
+
+    def replace_all_nodes(self) -> None:
+        self.job.append_record("outages.jsonl")
+        self.job.signal_nodes(self.job.nodes, "crash")
+        self.job.wait_for_exits(EXIT_TIMEOUT_S)
+        self.start_nodes([])
+        self.next_outage_time = time.monotonic() + self.outage_interval_s
 
     def list_staying_nodes(self) -> list[Node]:
         return [node for node in self.job.nodes if node.is_staying]
@@ -108,11 +125,9 @@ def record_run(job: RecordedJob, options: argparse.Namespace) -> None:
     task_count = int(options.duration_s * options.nodes * options.workers * EXPECTED_TASKS_PER_WORKER_SECOND)
     arguments = [f"--task-count={task_count}", f"--task-sleep-us={TASK_SLEEP_US}", "--snapshot-interval-s=5"]
     arguments.append(f"--map-size={options.map_size}")
-    for index in range(options.nodes):
-        job.start_node(arguments, is_long_lived=index >= options.nodes - LONG_LIVED_NODE_COUNT)
     driver = FaultDriver(job, options)
     with contextlib.suppress(JobEnded):
-        job.wait_for_recovery()
+        driver.start_nodes(arguments)
         for index in range(options.clients):
             job.start_client(options.random_seed * options.clients + index)
         driver.run_steps(time.monotonic() + 3 * options.duration_s)
@@ -130,6 +145,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=3)
     parser.add_argument("--mean-gap-s", type=float, default=1, help="between a fault's end and the next step")
     parser.add_argument("--faults", nargs="+", choices=sorted(set(DEFAULT_FAULTS)), default=DEFAULT_FAULTS)
+    parser.add_argument("--outage-interval-s", type=float, default=math.inf, help="kills all nodes")
     parser.add_argument("--map-size", type=int, default=0, help="entries of the map in the result")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)

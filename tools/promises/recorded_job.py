@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +20,9 @@ SAMPLE_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.02
 RECOVERY_TIMEOUT_S = 30.0
 TOLERATED_CRASH_COUNT = 2
+RECORD_FILE_PATTERN = re.compile(
+    r"(processes|events|resources|partitions|outages|directory)\.jsonl|output|client-\d+"
+)
 SIGNALS = {
     "leave": signal.SIGTERM,
     "crash": signal.SIGKILL,
@@ -140,7 +145,17 @@ class RecordedJob:
             self.append_record("processes.jsonl", event="exit", pid=node.process.pid, **cause)
             self.nodes.remove(node)
 
+    def _measure_job_files(self) -> dict[str, int]:
+        """Return the count and size of the job's own files, without the record that shares its directory."""
+        sizes = []
+        for directory, _, names in os.walk(self.directory):
+            for name in (name for name in names if not RECORD_FILE_PATTERN.fullmatch(name)):
+                with contextlib.suppress(FileNotFoundError):
+                    sizes.append(Path(directory, name).stat().st_size)
+        return {"file_count": len(sizes), "byte_count": sum(sizes)}
+
     def _sample_resources(self) -> None:
+        self.append_record("directory.jsonl", **self._measure_job_files())
         for node in self.nodes:
             directory = Path(f"/proc/{node.process.pid}")
             if node.is_staying:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import json
 import math
 import sys
@@ -45,6 +46,17 @@ class RunRecord:
     disruptions: list[Disruption] = field(default_factory=list)
     histories: list[list[Operation]] = field(default_factory=list)
     resource_samples: list[list[Record]] = field(default_factory=list)  # One list for each process.
+    directory_samples: list[Record] = field(default_factory=list)
+    outage_times: list[float] = field(default_factory=list)  # Of each kill of all nodes.
+
+    def split_by_run(self) -> list[RunRecord]:
+        """Return the processes and disruptions of each run. Each run has its own node ids and epochs."""
+        runs = [RunRecord() for _ in range(len(self.outage_times) + 1)]
+        for process in self.processes:
+            runs[bisect.bisect(self.outage_times, process.get_interval()[0])].processes.append(process)
+        for item in self.disruptions:
+            runs[bisect.bisect(self.outage_times, item.process.get_interval()[0])].disruptions.append(item)
+        return runs
 
     def get_done_time(self) -> float:
         """Return the time of the first event `finished`, or infinity."""
@@ -106,4 +118,7 @@ def read_run_record(directories: list[Path]) -> RunRecord:
         for sample in read_json_lines(directory / "resources.jsonl"):
             samples.setdefault(id(find_process(logs.processes, sample)), []).append(sample)
         record.resource_samples += samples.values()
+        record.directory_samples += read_json_lines(directory / "directory.jsonl")
+        outages = read_json_lines(directory / "outages.jsonl")
+        record.outage_times += [outage["unix_time_ns"] / 1e9 for outage in outages]
     return record

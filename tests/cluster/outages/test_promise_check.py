@@ -59,6 +59,7 @@ def make_correct_record():
         disruptions=[Disruption(processes[1], "pause", 10, 15)],
         histories=[history],
         resource_samples=[[{"resident_bytes": 10 << 20, "descriptor_count": 30} for _ in range(100)]],
+        directory_samples=[{"byte_count": 1 << 20, "file_count": 50} for _ in range(100)],
     )
 
 
@@ -76,7 +77,8 @@ def add_other_result(record):
 
 
 def add_leak(record, name, growth):
-    for index, sample in enumerate(record.resource_samples[0]):
+    samples = record.directory_samples if name in record.directory_samples[0] else record.resource_samples[0]
+    for index, sample in enumerate(samples):
         sample[name] += growth * index // 100
 
 
@@ -136,6 +138,8 @@ DEFECTS = {
     checks.check_resources: {
         "MiB": lambda record: add_leak(record, "resident_bytes", 10 << 20),
         "descriptors": lambda record: add_leak(record, "descriptor_count", 40),
+        "MiB of files": lambda record: add_leak(record, "byte_count", 20 << 20),
+        "files": lambda record: add_leak(record, "file_count", 100),
     },
 }
 
@@ -179,8 +183,19 @@ def test_excuses_silence_hides_no_other_defect(record, text):
 
 def test_memory_with_a_map_in_the_result_is_untested(record):
     record.results[0]["result"]["map_size"] = 100
-    [message] = list_messages(checks.check_resources, record, checks.Untested)
-    assert "MiB: peak 10.0" in message
+    memory_message, directory_message = list_messages(checks.check_resources, record, checks.Untested)
+    assert "MiB: peak 10.0" in memory_message and "MiB of files: peak 1.0" in directory_message
+
+
+def test_kill_of_all_nodes_starts_a_run_with_its_own_node_ids(record):
+    record.processes.append(make_process(1))
+    record.processes[2].launcher_events[0] = make_event("start", 51)
+    record.results[0]["statistics"]["run_count"] = 2
+    for check in checks.check_result, checks.check_fencing:
+        record.outage_times = []
+        assert list_messages(check, record, checks.Violation)
+        record.outage_times = [50]
+        assert not list_messages(check, record, checks.Violation)
 
 
 def test_clock_tolerance_does_not_apply_within_one_client(record):
