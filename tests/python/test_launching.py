@@ -266,10 +266,16 @@ def test_check_finds_state_that_tasks_share(capsys):
     assert "FAILED" in "".join(capsys.readouterr())
 
 
-def test_notebook_runs_a_search_and_shows_the_lines_of_its_traceback():
-    manager, client = pytest.importorskip("jupyter_client.manager").start_new_kernel()
+def test_notebook_runs_a_search_and_shows_the_lines_of_its_traceback(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # The socket paths are relative, which keeps them within their length limit.
+    # Another process can take a TCP port between the manager's choice of it and the kernel's bind.
+    manager = pytest.importorskip("jupyter_client.manager").KernelManager(transport="ipc", ip="kernel")
+    manager.start_kernel()
+    client = manager.client()
     messages = []
     try:
+        client.start_channels()
+        client.wait_for_ready(timeout=60)
         for cell in [
             "import lifeline, numpy\nvalues = numpy.arange(5)",
             "class Sum(lifeline.Search):\n def make_root(self): return 1\n"
