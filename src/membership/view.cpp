@@ -1,5 +1,3 @@
-// R135: After a restore, clients wait until every shard has its backups, or no shard has a learner. Without
-// it, one crash loses the run.
 #include "membership/view.hpp"
 
 #include <algorithm>
@@ -261,10 +259,6 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   if (!next.is_vacating) {
     next.recovery.withdraw_leaver_suspension();
   }
-  next.is_restoring = next.has_unloaded_shard() ||
-                      (view.is_restoring && std::ranges::any_of(next.shards, [](const ShardConfig& shard) {
-                         return !shard.learners.empty();
-                       }));
   update_snapshots(next, view);
   return next;
 }

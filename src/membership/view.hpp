@@ -235,8 +235,6 @@ struct View {
   SnapshotId leave_snapshot = 0;
   /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
   bool is_vacating = false;
-  /// R135: a shard is unloaded, or some shard has had a learner in every view since then.
-  bool is_restoring = false;
   /// The founder lacked the job directory, so no member ever has it, and clients are answered without the
   /// log.
   bool is_private_run = false;

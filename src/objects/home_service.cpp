@@ -64,23 +64,12 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
   return encode(request);
 }
 
-bool lacks_backups(const View& view, std::size_t replica_count) {
-  const auto staying_count =
-      static_cast<std::size_t>(std::ranges::count(view.members, false, &Member::is_leaving));
-  return std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
-    return shard.replicas.size() < std::min(replica_count, staying_count);
-  });
-}
-
 }  // namespace
 
 // R78, R79: no snapshot could save the effect of a client's request, or none before its holders exit.
-// R135: one crash could lose it.
 void HomeService::on_view() {
   const View& view = context_.get_view();
-  const JobSettings& settings = context_.get_settings();
-  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating ||
-                      (view.is_restoring && lacks_backups(view, settings.replica_count));
+  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
   log_writer_.on_view(table_);
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }

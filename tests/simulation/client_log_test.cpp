@@ -1,4 +1,4 @@
-// The named scenarios of rules R92, R135 and R200 to R207: no restart takes back a reply to a client.
+// The named scenarios of rules R92 and R200 to R207: no restart takes back a reply to a client.
 #include "client_scenario.hpp"
 #include "faults/random_faults.hpp"
 #include "random_simulation.hpp"
@@ -441,18 +441,21 @@ TEST_P(ClientLogs, LargeUpdateIsRestored) {
   EXPECT_TRUE(run_call(0, Opcode::read) == value);
 }
 
-TEST_P(ClientLogs, R135ClientWaitsForTheBackupsOfRestoredShards) {
+TEST_P(ClientLogs, WriteToARestoredShardWithoutBackupsSurvivesACrash) {
   start_run(5, 60s);
   create_counters();
   get_faults().suspend_run(get_coordinator());
   ASSERT_EQ(finish_run(), RunStatus::suspended);
   get_directory().get_conditions().bytes_per_second =
       static_cast<double>(get_directory().get_latest_snapshot_size()) / 6;
-  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 8s);
   start_nodes(5);
+  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 20s);
   run_call(0, Opcode::write, encode(std::int64_t{7}));
+  ASSERT_EQ(get_tolerated_crash_count(get_view()), 0U) << "the client must not wait for the backups";
   get_faults().crash_processes({get_first_replica_set().front()}, CloseMode::silent);
-  ASSERT_EQ(get_tolerated_crash_count(get_view()), 2U);
+  ASSERT_NE(finish_run(), RunStatus::finished);
+  get_directory().get_conditions() = {};
+  start_nodes(3);
   EXPECT_EQ(run_call(0, Opcode::read), encode(std::int64_t{7}));
 }
 
