@@ -28,14 +28,9 @@ struct EnumerationTree : Tree<KeyKind> {
 
 struct EnumerationKind {
   using Options = NoOptions;
-  using Plain = Enumeration<EnumerationTree<Keys::none>>;
-  using Keyed = Enumeration<EnumerationTree<Keys::unique>>;
 
-  static std::variant<Plain, Keyed> make_search(NoOptions /*options*/) {
-    if (methods.get_key) {
-      return Keyed({});
-    }
-    return Plain({});
+  static auto make_search(NoOptions /*options*/) {
+    return select_skeleton_without_costs<Enumeration, EnumerationTree>();
   }
 };
 

@@ -74,15 +74,8 @@ struct FoldTree : Tree<KeyKind> {
 
 struct FoldKind {
   using Options = NoOptions;
-  using Plain = Fold<FoldTree<Keys::none>>;
-  using Memoized = Fold<FoldTree<Keys::unique>>;
 
-  static std::variant<Plain, Memoized> make_search(NoOptions /*options*/) {
-    if (methods.get_key) {
-      return Memoized({});
-    }
-    return Plain({});
-  }
+  static auto make_search(NoOptions /*options*/) { return select_skeleton_without_costs<Fold, FoldTree>(); }
 };
 
 }  // namespace

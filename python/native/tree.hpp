@@ -97,6 +97,15 @@ struct Tree {
   }
 };
 
+/// Like select_skeleton(), for a skeleton whose keys have no costs.
+template <template <typename> typename Skeleton, template <Keys> typename Space>
+std::variant<Skeleton<Space<Keys::none>>, Skeleton<Space<Keys::unique>>> select_skeleton_without_costs() {
+  if (methods.get_key) {
+    return Skeleton<Space<Keys::unique>>({});
+  }
+  return Skeleton<Space<Keys::none>>({});
+}
+
 /// Returns the skeleton of the space with the key methods that the loaded search has.
 template <template <typename> typename Skeleton, template <Keys> typename Space>
 std::variant<Skeleton<Space<Keys::none>>, Skeleton<Space<Keys::unique>>, Skeleton<Space<Keys::with_costs>>>

@@ -86,6 +86,16 @@ class Cluster:
         self.wait_for_tasks(nodes)
         return nodes
 
+    def suspend_and_finish_on_new_nodes(self, nodes: Sequence[Process]) -> None:
+        """Interrupt the first of `nodes`, and finish the job from its final snapshot on two large nodes."""
+        self.signal_nodes(nodes[:1], signal.SIGINT)
+        for node in nodes:
+            node.assert_exit_code(75)
+        resumed_nodes = self.start_nodes(2, worker_count=32)
+        for node in resumed_nodes:
+            node.assert_exit_code(0)
+        assert any("from snapshot" in node.read_stderr() for node in resumed_nodes)
+
     def start_job_without_directory(self, *arguments: object, worker_count: int) -> list[Process]:
         """Return two members with --seed, whose founder has left. Only the second has workers.
 

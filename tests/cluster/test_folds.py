@@ -44,15 +44,9 @@ def test_value_survives_a_crash_a_leave_and_a_suspension(cluster, monkeypatch, m
     cluster.wait_for_progress(nodes[1:])
     cluster.signal_nodes(nodes[1:2], signal.SIGTERM)
     nodes[1].assert_exit_code(0)
-    cluster.signal_nodes(nodes[2:3], signal.SIGINT)
-    for node in nodes[2:]:
-        node.assert_exit_code(75)
-    resumed_nodes = cluster.start_nodes(2, worker_count=32)
-    for node in resumed_nodes:
-        node.assert_exit_code(0)
+    cluster.suspend_and_finish_on_new_nodes(nodes[2:])
     document = cluster.read_result()
     assert document["result"] == expected_value
-    assert any("from snapshot" in node.read_stderr() for node in resumed_nodes)
     assert (document["statistics"]["task_count"] == state_count) == (not options)
 
 

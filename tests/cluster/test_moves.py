@@ -1,7 +1,6 @@
 """A search with `apply_move` and `undo_move` on real processes."""
 
 import json
-import signal
 
 import pytest
 
@@ -29,15 +28,9 @@ def test_paths_survive_a_crash_and_a_suspension(cluster):
     cluster.wait_for_stable_members(nodes)
     cluster.kill_nodes(nodes[:1])
     cluster.wait_for_progress(nodes[1:])
-    cluster.signal_nodes(nodes[1:2], signal.SIGINT)
-    for node in nodes[1:]:
-        node.assert_exit_code(75)
-    resumed_nodes = cluster.start_nodes(2, worker_count=32)
-    for node in resumed_nodes:
-        node.assert_exit_code(0)
+    cluster.suspend_and_finish_on_new_nodes(nodes[1:])
     document = cluster.assert_finished(EXPECTED_RESULT, failed_nodes=nodes, run_count=2)
     assert document["statistics"]["task_count"] == EXPECTED_TASK_COUNT
-    assert any("from snapshot" in node.read_stderr() for node in resumed_nodes)
     assert len(solution_path.read_text().splitlines()) == 3534
 
 

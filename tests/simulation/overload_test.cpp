@@ -2,19 +2,13 @@
 #include <set>
 
 #include "membership/messages.hpp"
-#include "scenario.hpp"
+#include "traffic_scenario.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
 
-class Overload : public Scenario {
+class Overload : public TrafficScenario {
  protected:
-  /// Every checkpoint then sends hundreds of kilobytes to each backup.
-  void start_run_with_traffic(std::uint32_t node_count, Duration work_time) {
-    get_settings().workload.padding_size = piece_bytes * 3 / 2;
-    start_run(node_count, work_time);
-  }
-
   void start_saturating_closure(std::uint64_t key_count, LinkCapacity capacity, Duration duration = 60s) {
     get_settings().workload = {.phase_task_counts = {40'000},
                                .task_duration = 1ms,

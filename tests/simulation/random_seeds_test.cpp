@@ -12,6 +12,13 @@ bool is_sanitized() {
   return std::getenv("LIFELINE_SANITIZER") != nullptr;  // NOLINT(concurrency-mt-unsafe): nothing sets it.
 }
 
+/// Runs `seed_count` consecutive seeds. Block 0 starts at seed 1.
+SweepSummary sweep_block(std::uint64_t block_index, std::uint64_t seed_count,
+                         const RandomSimulationOptions& options = {}) {
+  return sweep_seeds(1 + (block_index * seed_count), seed_count, 1,
+                     [&](std::uint64_t seed) { return run_random_simulation(seed, options); });
+}
+
 /// An open bug, with the start of its failure message.
 struct KnownIssue {
   std::string_view failure_prefix;
@@ -42,8 +49,7 @@ using RandomSeeds = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(RandomSeeds, PassAllChecks) {
   const std::uint64_t seed_count = is_sanitized() ? 30 : 400;
-  const SweepSummary summary = sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
-                                           [](std::uint64_t seed) { return run_random_simulation(seed); });
+  const SweepSummary summary = sweep_block(GetParam(), seed_count);
   // A generator whose runs mostly end early would test little.
   EXPECT_GT(summary.single_run_count * 2, seed_count);
   EXPECT_TRUE(summary.branch_seed_counts.contains("coordinator_takeover"));
@@ -56,10 +62,7 @@ INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8
 using OverlappingFaults = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(OverlappingFaults, CauseNoAvoidableLoss) {
-  const std::uint64_t seed_count = is_sanitized() ? 10 : 150;
-  const SweepSummary summary =
-      sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
-                  [](std::uint64_t seed) { return run_random_simulation(seed, {.has_overlaps = true}); });
+  const SweepSummary summary = sweep_block(GetParam(), is_sanitized() ? 10 : 150, {.has_overlaps = true});
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("leaver_awaits_remaining_replica"));
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
 }
@@ -70,20 +73,14 @@ INSTANTIATE_TEST_SUITE_P(Blocks, OverlappingFaults, testing::Range<std::uint64_t
 using KillsOfAllNodes = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(KillsOfAllNodes, TakeBackNoReply) {
-  const std::uint64_t seed_count = is_sanitized() ? 5 : 75;
-  const SweepSummary summary =
-      sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
-                  [](std::uint64_t seed) { return run_random_simulation(seed, {.has_kills = true}); });
+  const SweepSummary summary = sweep_block(GetParam(), is_sanitized() ? 5 : 75, {.has_kills = true});
   EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("client_log_replayed"));
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
 }
 
 TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
-  const std::uint64_t seed_count = is_sanitized() ? 5 : 75;
   const SweepSummary summary =
-      sweep_seeds(1 + GetParam() * seed_count, seed_count, 1, [](std::uint64_t seed) {
-        return run_random_simulation(seed, {.has_kills = true, .has_seed_members = true});
-      });
+      sweep_block(GetParam(), is_sanitized() ? 5 : 75, {.has_kills = true, .has_seed_members = true});
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
   for (const char* branch : {"remote_records_written", "remote_manifest_written", "remote_shard_read"}) {
     EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains(branch)) << branch;
@@ -93,9 +90,7 @@ TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
 INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
 
 TEST(FinishedRounds, PassAllChecks) {
-  const SweepSummary summary = sweep_seeds(1, is_sanitized() ? 10 : 200, 1, [](std::uint64_t seed) {
-    return run_random_simulation(seed, {.has_finish = true});
-  });
+  const SweepSummary summary = sweep_block(0, is_sanitized() ? 10 : 200, {.has_finish = true});
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
   EXPECT_TRUE(summary.branch_seed_counts.contains("chunks_dropped"));
 }
@@ -104,10 +99,7 @@ TEST(FinishedRounds, PassAllChecks) {
 using TableSeeds = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(TableSeeds, PassAllChecks) {
-  const std::uint64_t seed_count = is_sanitized() ? 2 : 25;
-  const SweepSummary summary =
-      sweep_seeds(1 + (GetParam() * seed_count), seed_count, 1,
-                  [](std::uint64_t seed) { return run_random_simulation(seed, {.has_tables = true}); });
+  const SweepSummary summary = sweep_block(GetParam(), is_sanitized() ? 2 : 25, {.has_tables = true});
   for (const char* branch : {"page_cached", "entry_read_from_any_replica"}) {
     EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains(branch)) << branch;
   }

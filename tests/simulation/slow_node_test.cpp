@@ -3,19 +3,13 @@
 
 #include "membership/messages.hpp"
 #include "membership/straggler_detector.hpp"
-#include "scenario.hpp"
+#include "traffic_scenario.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
 
-class SlowNode : public Scenario {
+class SlowNode : public TrafficScenario {
  protected:
-  /// Every checkpoint then sends hundreds of kilobytes to each backup.
-  void start_run_with_traffic(std::uint32_t node_count, Duration work_time) {
-    get_settings().workload.padding_size = piece_bytes * 3 / 2;
-    start_run(node_count, work_time);
-  }
-
   void expect_removal(const Process& process, std::string_view cause, Duration timeout = 5s) {
     const NodeId id = process.get_id();
     wait_until([&] { return get_view().find_member(id) == nullptr; }, timeout);
