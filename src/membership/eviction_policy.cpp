@@ -215,11 +215,6 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
       evictions.push_back({.node = node, .is_dead = has_exited(node)});
     }
   }
-  for (const NodeId node : std::getenv("ROUND_SILENCE_MS") ? find_silent_suspects() : std::set<NodeId>()) {
-    if (evictions.empty() && is_awaited(node) && can_remove_node(node)) {
-      evictions.push_back({.node = node});
-    }
-  }
   if (must_await_other_replicas(evictions)) {
     std::erase_if(evictions, [](const Eviction& eviction) { return !eviction.is_dead; });
     return keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();

@@ -229,22 +229,6 @@ void MemberStack::poll_layers(Report report) {
   }
   snapshots_.poll(recovery, [this] { return bound_tracker_.poll_final_report(); });
   report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
-  // Prototype: an idle node of a later round reports its silent neighbors, and the coordinator evicts them.
-  if (const char* text = std::getenv("ROUND_SILENCE_MS");
-      text != nullptr && phase_index_ > 2 && workers_.get_load().is_idle()) {
-    const View& view = context_.get_view();
-    const TreePosition tree = get_tree_position(view, context_.get_self());
-    const WatchedNodes watched = get_watched_nodes(view, context_.get_self(), tree);
-    for (const auto* nodes : {&watched.frequent, &watched.infrequent}) {
-      for (const NodeId node : *nodes) {
-        membership_.get_detector().watch_node(node);
-        if (membership_.get_detector().get_silence(node) >= std::chrono::milliseconds(std::atoi(text))) {
-          report.awaited_nodes.insert(node);
-        }
-      }
-    }
-    context_.schedule_after(std::chrono::milliseconds(20));
-  }
   poll_speed(report);
   report_leave(report);
   membership_.poll(std::move(report));
