@@ -126,10 +126,7 @@ void Victim::poll() {
       return thief.relay_time == never && pending_size < thief.min_victim_load;
     });
     const WorkerLoad load = workers_.get_load();
-    static const int lag_ms = getenv("LAG") ? atoi(getenv("LAG")) : -1;
-    static const int age_ms = getenv("AGE") ? atoi(getenv("AGE")) : -1;
-    const bool is_scattering = std::ranges::any_of(thieves_, &WaitingThief::is_scatter_target);
-    const bool can_send = tasks_.can_send_chunks() && (is_scattering || ((lag_ms < 0 || tasks_.get_lag(false) <= std::chrono::milliseconds(lag_ms)) && (age_ms < 0 || tasks_.get_lag(true) <= std::chrono::milliseconds(age_ms))));
+    const bool can_send = tasks_.can_send_chunks();
     if (!can_send || load.available_chunk_count == 0 || thieves_.empty()) {
       serve_time_ = never;
     } else {

@@ -46,7 +46,7 @@ std::vector<Chunk> Speculation::accept_transfer(NodeId sender, SpeculativeTransf
   if (!transfer.chunks.empty()) {
     const std::vector<ChunkId> ids = list_ids(transfer.chunks);
     received_transfers_[next_ticket_++] = {.sender = sender,
-                                           .source = transfer.source, .time = context_.get_time(),
+                                           .source = transfer.source,
                                            .unconfirmed_chunks = {ids.begin(), ids.end()},
                                            .relay_deadline = context_.get_time() + transfer.relay_duration};
   }

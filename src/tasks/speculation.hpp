@@ -69,18 +69,10 @@ class Speculation {
   /// which the workers depend is late, so a silent node delays or rolls back only a few others.
   [[nodiscard]] Time get_relay_deadline() const;
 
-  Duration get_lag(bool own) const {
-    Duration lag{};
-    for (const auto& [ticket, transfer] : received_transfers_) {
-      lag = std::max(lag, context_.get_time() + std::chrono::nanoseconds(1) - (own ? transfer.time : transfer.relay_deadline - context_.get_settings().get_retry_interval()));
-    }
-    return lag;
-  }
  private:
   struct ReceivedTransfer {
     NodeId sender = NodeId::none;
     ShardTerm source;
-    Time time;
     std::set<ChunkId> unconfirmed_chunks;  ///< Not empty.
     Time relay_deadline{};
     Time rollback_time = never;  ///< Set once the sender's term has ended.

@@ -107,7 +107,6 @@ class TaskService {
   /// tasks were still running at the latest committed checkpoint.
   [[nodiscard]] std::uint64_t get_unpublished_worker_ns() const { return unpublished_worker_ns_; }
 
-  Duration get_lag(bool own) const { return speculation_.get_lag(own); }
  private:
   struct QueuedCheckpoint {
     PendingCheckpoint checkpoint;
