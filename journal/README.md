@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Termination: waves that wait, and phases](termination.md)
 - [Short rounds](short-rounds.md)
 - [Starting and ending a round in few message delays](round-latency.md)
+- [A paused node holds every round (open)](silent-node-in-rounds.md)
 - [Large checkpoints, results and reports](large-checkpoints.md)
 - [Joins while the pending tasks are large](large-tasks.md)
 - [Large results](large-results.md)

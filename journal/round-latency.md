@@ -67,6 +67,37 @@ It saves 6 ms on 25 nodes and 11 to 15 on 200. The commit "Keep the binomial tre
 
 The new messages changed the draws of another scenario. An evicted node's first view then took 4.5 s on its slow link, probably behind bulk data for its previous id. After an eviction, the view of a small job now takes the control lane.
 
+## Rejected: a limit on the chain of commits
+
+A **simulated** trace of a round with work on 200 nodes shows what follows its last transfer. Each speculative steal in a chain waits three hops for the commit of the previous one (R38), and the longest chains
+lasted for about 30 and 70 ms in two rounds, with the idle reports after them. The scatter is such a chain too. It holds provisional updates back, so the first bound spreads only after 50 ms.
+
+The commit "Prototype a limit on the lag of speculative steals" lets a node refuse thieves, except in the scatter, while its chain is older than a limit.
+
+| Milliseconds for a round, **simulated**, mean of two seeds | 25 nodes | 25, `--irregular` | 200 nodes | 200, `--irregular` |
+|---|---|---|---|---|
+| No limit but R40's: **kept** | 179 | 223 | 247 | 334 |
+| A chain of 40 ms | 179 | 224 | 249 | 337 |
+| A chain of 20 ms | 179 | 226 | 244 | 373 |
+| No split of unconfirmed tasks | 180 | 236 | 238 | 334 |
+| The node's own transfer is unconfirmed for 8 ms | 180 | 228 | 249 | 404 |
+
+The strictest limit takes 19 ms from the end of a round on 200 nodes, and its tasks then last 9 to 18 ms longer.
+
+## Where an empty round goes
+
+| **Simulated** on 200 nodes, 92 ms in all | Milliseconds, roughly |
+|---|---|
+| The confirming wave, of 14 hops, and the view after it | 33 |
+| The checkpoint of the one task | 7 |
+| The proposal's way to the record's new home and back, with up to four handshakes of relays | 28 |
+| The set-up phase: its read; its commit and view | 12; 12 |
+
+Without the record a round takes 52 ms. So the goal of 40 ms needs both an end without the confirming wave and set-up code without a view. Each changes a safety rule, and neither was built.
+
+On one host, a profile of 4 × 4 is flat (**measured** on four loaded cores). In empty rounds the kernel has 42% of the CPU time, and no function of the program has 2%. With 1,000 tasks and under `strace`, a round has about 115 socket writes,
+300 futex calls and, in the simulator, 294 messages. Of those, 54% are log entries and their acknowledgements, and 11% announce bounds. Only fewer commits would halve that round.
+
 ## What remains
 
 The goals on 200 machines are 40 ms for an empty round and 183 ms for one with work. Both are missed.
@@ -77,4 +108,4 @@ The goals on 200 machines are 40 ms for an empty round and 183 ms for one with w
 | From there to the view | 77 | The confirming wave is needless if equal hashes of uniquely numbered transfers prove a consistent cut. Flushes and key records would need such numbers too. |
 | The set-up phase | 24 | Half of it is the read of the record, and the rest its commit and its view. |
 
-A silent node still holds a round until its eviction, and nodes that join during a phase get their tasks by steals.
+A silent node still [holds a round](silent-node-in-rounds.md) until its eviction.
