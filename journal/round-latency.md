@@ -95,7 +95,7 @@ The strictest limit takes 19 ms from the end of a round on 200 nodes, and its ta
 
 Without the record a round takes 52 ms. So the goal of 40 ms needs both an end without the confirming wave and set-up code without a view. Each changes a safety rule, and neither was built.
 
-On one host, a profile of 4 × 4 is flat (**measured** on four loaded cores). In empty rounds the kernel has 42% of the CPU time, and no function of the program has 2%. With 1,000 tasks and under `strace`, a round has about 115 socket writes,
+On one host, a profile of 4 × 4 is flat (**measured** on a loaded host). In empty rounds the kernel has 42% of the CPU time, and no function of the program has 2%. With 1,000 tasks and under `strace`, a round has about 115 socket writes,
 300 futex calls and, in the simulator, 294 messages. Of those, 54% are log entries and their acknowledgements, and 11% announce bounds. Only fewer commits would halve that round.
 
 ## What remains
