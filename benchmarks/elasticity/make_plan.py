@@ -64,15 +64,15 @@ def make_runs(machine_count: int, worker_count: int, work_factor: float) -> list
         return Run(name, 0, max(20, limit_s * work_factor), full_count, command, schedule=schedule)
 
     tree = make_tree_command(scale_work(110_000))
-    closure = f"closure-benchmark {scale_work(3_000_000)}"
+    closure = f"closure-benchmark {scale_work(2_000_000)}"
     table = f"lifeline-table-search --key-count {scale_work(20_000)} --table-count 2 --sleep-us 5000"
     rounds = f"round-search --round-count {int(60 * work_factor)} --task-count {machine_count * 200}"
     large_tree = "lifeline-uts --tree " + ("geometric_depth_19" if work_factor >= 1 else "T1L")
     flow_shop = "flow-shop " + ("23" if work_factor >= 1 else "30")
     relocation = make_run("relocation", 55, tree, full_count)
     relocation.clients = [make_relocation_client(full_count, work_factor)]
-    outages = make_run("outages", 300, make_tree_command(scale_work(220_000)), full_count)
-    outages.clients = [make_recording_client(full_count, 120 * work_factor)]
+    outages = make_run("outages", 400, make_tree_command(scale_work(720_000)), full_count)
+    outages.clients = [make_recording_client(full_count, 190 * work_factor)]
     return [
         make_run("static", 50, tree, full_count),
         make_run("churn", 70, tree, churn_count, make_churn(5) + PAUSES + CRASHES),
