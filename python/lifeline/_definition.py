@@ -8,10 +8,11 @@ import os
 import pickle
 import sys
 import types
-from typing import Any, TypedDict
+from typing import Any, NamedTuple, TypedDict
 
 from ._libraries import capture_library_state
 from ._pickling import compute_digest, dump_search, get_pickler_class
+from ._references import Reference
 from ._variables import capture_module_state, index_own_objects, is_own_module
 
 STANDARD_DIRECTORY = os.path.dirname(linecache.__file__) + "/"
@@ -25,6 +26,12 @@ class Header(TypedDict):
     variables: dict[str, dict[str, str]]  # The digests, by the name of the module and by the full name.
     libraries: dict[str, str]  # The digest of each compared member of a library, by its full name.
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
+
+
+class Definition(NamedTuple):
+    header: Header
+    data: bytes  # With the header.
+    objects: list[tuple[Reference, Any]]  # Those of the search and of the caller's own modules.
 
 
 @functools.cache
@@ -64,14 +71,13 @@ def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:
     return {name: linecache.getlines(name) for name in file_names if not os.path.isfile(name)}
 
 
-def make_definition(search: object, kind: str, process_state: list[str]) -> tuple[Header, bytes]:
-    """Return the header and all of the definition."""
+def make_definition(search: object, kind: str, process_state: list[str]) -> Definition:
     get_pickler_class()  # Its import adds modules.
     modules = describe_modules()
     own_paths = {name: path for name, (path, _) in modules.items() if is_own_module(path)}
     module_objects = index_own_objects(own_paths.keys(), process_state)
     try:
-        pickled_search, definitions = dump_search(search, module_objects)
+        pickled_search = dump_search(search, module_objects)
     except Exception as error:
         error.add_note(
             "Nodes get the search as a pickle, with the global variables that its methods use. Create "
@@ -97,10 +103,11 @@ def make_definition(search: object, kind: str, process_state: list[str]) -> tupl
             for settings in library_state.settings.values()
             for name, text in settings.items()
         },
-        cells=collect_cells(definitions),
+        cells=collect_cells(pickled_search.definitions),
     )
-    pickles = pickle.dumps((module_state, library_state, pickled_search))
-    return header, json.dumps(header).encode() + b"\n" + pickles
+    pickles = pickle.dumps((module_state, library_state, pickled_search.data))
+    data = json.dumps(header).encode() + b"\n" + pickles
+    return Definition(header, data, [*pickled_search.objects, *module_objects.values()])
 
 
 def split_definition(definition: bytes) -> tuple[Header, bytes]:

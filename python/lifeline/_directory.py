@@ -10,8 +10,10 @@ from pathlib import Path
 from typing import Any
 
 from . import _native
-from ._definition import list_changed_files, list_changed_variables, make_definition, split_definition
+from ._comparison import compare_with_node
+from ._definition import Header, list_changed_files, list_changed_variables, make_definition, split_definition
 from ._errors import InputError
+from ._forking import NODE_ENVIRONMENT
 from ._searches import PythonSearch
 from ._solvers import Solver
 
@@ -20,13 +22,6 @@ TOOL_PATH = PACKAGE_DIRECTORY / "bin/lifeline"
 
 # A list is one job with `--instances`.
 Searches = PythonSearch | Solver | list[Any]
-
-# Each worker has one core, and a thread pool would not survive the fork of the template process. With equal
-# hashes, a repeated task iterates over a set of strings in the same order.
-ENVIRONMENT = (
-    "OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 MKL_NUM_THREADS=1 BLIS_NUM_THREADS=1 "
-    "NUMEXPR_NUM_THREADS=1 NUMBA_NUM_THREADS=1 OMP_PROC_BIND=false PYTHONHASHSEED=0"
-)
 
 
 def write_file(path: Path, contents: bytes, mode: int = 0o600) -> Path:
@@ -66,7 +61,9 @@ class JobDirectory:
     def has_float_objective(self) -> bool:
         return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
 
-    def store_search(self, search: Searches, process_state: Iterable[str]) -> list[str]:
+    def store_search(
+        self, search: Searches, process_state: Iterable[str], compare_with_caller: bool
+    ) -> list[str]:
         """Write the program and the definition, and return the arguments that state the problem.
 
         Raise InputError if the directory holds another search.
@@ -87,14 +84,15 @@ class JobDirectory:
             problems = self.store_solvers(search)
             command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / kind))
         else:
-            self.store_definition(search, kind, list(process_state))
+            self.store_definition(search, kind, list(process_state), compare_with_caller)
             problems = [
                 [os.devnull if index else str(self.definition_path), f"--search-index={index}"]
                 for index in range(len(search) if isinstance(search, list) else 0)
             ]
             interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
             command = f'{interpreter} "${{0%/*}}"'
-        script = f'#!/bin/sh\nexport {ENVIRONMENT}\nexec {command} "$@"\n'
+        assignments = " ".join(f"{name}={value}" for name, value in NODE_ENVIRONMENT.items())
+        script = f'#!/bin/sh\nexport {assignments}\nexec {command} "$@"\n'
         write_file(self.program_path, os.fsencode(script), 0o700)
         if not isinstance(search, list):
             return [str(self.definition_path)]
@@ -117,16 +115,23 @@ class JobDirectory:
         elif self.definition_path.read_bytes() != text.encode():
             raise self.make_mismatch_error("a job with other input")
 
-    def store_definition(self, search: Searches, kind: str, process_state: list[str]) -> None:
+    def store_definition(
+        self, search: Searches, kind: str, process_state: list[str], compare_with_caller: bool
+    ) -> None:
         """Two pickles of one search differ, so a job keeps its first."""
-        header, definition = make_definition(search, kind, process_state)
-        if not self.has_job():
-            write_file(self.definition_path, definition)
-            return
+        definition = make_definition(search, kind, process_state)
+        if compare_with_caller:
+            compare_with_node(search[0] if isinstance(search, list) else search, definition)
+        if self.has_job():
+            self.verify_stored_definition(definition.header)
+        else:
+            write_file(self.definition_path, definition.data)
+
+    def verify_stored_definition(self, header: Header) -> None:
         stored_definition = self.definition_path.read_bytes()
         stored_header = split_definition(stored_definition)[0] if stored_definition.startswith(b"{") else None
         if stored_header is None or (stored_header["kind"], stored_header["digest"]) != (
-            kind,
+            header["kind"],
             header["digest"],
         ):
             raise self.make_mismatch_error("a search with other data or source code")

@@ -41,6 +41,7 @@ def run(
     job_dir: str | os.PathLike[str] | None = None,
     progress: bool | None = None,
     process_state: Iterable[str] = (),
+    compare_with_caller: bool = True,
     **options: Any,
 ) -> Document:
     """Run `search` on this machine, and return the result document. `options` are those of `APP run`.
@@ -51,11 +52,12 @@ def run(
     After `time_limit_s`, it returns the status document, whose `result` is None. With the same `job_dir`,
     a later call resumes the job. Ctrl-C suspends it and raises Interrupted. A task's exception is raised.
     `process_state` names the modules and variables whose values in this process the nodes do not need.
+    With `compare_with_caller`, some tasks run beforehand, here and as on a node, and must give equal results.
     """
     files = make_temporary_directory() if job_dir is None else JobDirectory(job_dir)
     is_disposable = job_dir is None
     try:
-        problem_arguments = files.store_search(search, process_state)
+        problem_arguments = files.store_search(search, process_state, compare_with_caller)
         document = Job(files.path)._run_launcher(
             [*files.format_options(options), *problem_arguments], progress
         )
@@ -76,6 +78,7 @@ def submit(
     *,
     job_dir: str | os.PathLike[str],
     process_state: Iterable[str] = (),
+    compare_with_caller: bool = True,
     **options: Any,
 ) -> Job:
     """Start or resume a job that outlives this process.
@@ -84,7 +87,7 @@ def submit(
     Otherwise it runs on this machine, and they are those of `APP run`.
     """
     files = JobDirectory(job_dir)
-    problem_arguments = files.store_search(search, process_state)
+    problem_arguments = files.store_search(search, process_state, compare_with_caller)
     job = Job(files.path)
     uses_slurm = "max_nodes" in options
     slurm_options = {name: options.pop(name) for name in SLURM_OPTION_NAMES if uses_slurm and name in options}
@@ -124,14 +127,20 @@ def is_running(job: Job) -> bool:
         return False
 
 
-def check(search: PythonSearch | Solver, *, process_state: Iterable[str] = (), **options: Any) -> None:
+def check(
+    search: PythonSearch | Solver,
+    *,
+    process_state: Iterable[str] = (),
+    compare_with_caller: bool = True,
+    **options: Any,
+) -> None:
     """Compare the sequential result with those of runs under crashes, as `APP check` does.
 
     Raise JobError if they differ, and InputError if the search is too short for a crash.
     """
     files = make_temporary_directory()
     try:
-        problem_arguments = files.store_search(search, process_state)
+        problem_arguments = files.store_search(search, process_state, compare_with_caller)
         command = ForegroundCommand(
             files.make_command("check", *files.format_options(options), *problem_arguments), None
         )

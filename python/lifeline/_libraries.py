@@ -43,7 +43,8 @@ def describe_code(value: Any) -> str:
     if type(value) in (staticmethod, classmethod, property):
         return describe_code(value.fget if type(value) is property else value.__func__)
     if issubclass(type(value), types.FunctionType):
-        return f"function {value.__globals__.get('__name__')}.{value.__code__.co_qualname} ({value.__name__})"
+        # Not the name of its code, which NetworkX replaces at the first call.
+        return f"function {value.__qualname__} of {value.__globals__.get('__name__')}"
     if issubclass(type(value), type):
         return f"class {value.__module__}.{value.__qualname__}"
     return f"{type(value).__name__} {getattr(value, '__name__', 'object')}" if callable(value) else ""

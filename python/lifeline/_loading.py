@@ -17,6 +17,7 @@ from . import _errors, _pickling
 from ._definition import hash_file, split_definition
 from ._libraries import LibraryState, verify_libraries
 from ._searches import count_parameters
+from ._tasks import dump_task, load_task
 from ._variables import ModuleState, ModuleSynchronizer
 
 MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
@@ -124,6 +125,21 @@ def bind_worker(execute: Callable[..., None], make_worker: Callable[[], Any]) ->
     return lambda task, context: execute(task, get_worker(), context)
 
 
+def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
+    """The root may be an object of the search, which tasks change in place before it is rolled back."""
+    encodings: list[bytes] = []
+
+    def make_or_restore_root() -> Any:
+        if encodings:
+            return load_task(encodings[0])
+        root = make_root()
+        with contextlib.suppress(Exception):  # A root that stays in its worker needs no pickle.
+            encodings.append(dump_task(root))
+        return root
+
+    return make_or_restore_root
+
+
 def complete_round_methods(methods: dict[str, Any]) -> None:
     """Give the methods of a search with rounds all the parameters that native/search.cpp passes."""
     make_root, report = methods["make_root"], methods.get("report")
@@ -139,7 +155,6 @@ def load_definition(definition: bytes) -> tuple[str, list[Any]]:
     header, pickles = split_definition(definition)
     module_state, library_state, pickled_search = pickle.loads(pickles)
     sys.path[:1] = header["path"]  # `_main.py` has added the first entry.
-    _errors.exception_directory = Path(sys.argv[2]).absolute()
     _pickling.get_pickler_class()  # Before the fork, and before an import can need it.
     finder = SynchronizingFinder(header["modules"], module_state, library_state)
     sys.meta_path.insert(0, finder)
@@ -172,18 +187,23 @@ class LoadedDefinition:
 loaded_definition = LoadedDefinition()
 
 
-@functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
-def collect_methods(search_index: int) -> dict[str, Any]:
-    kind, searches = loaded_definition.get_searches()
-    search = searches[search_index]
+def collect_methods(kind: str, search: Any) -> dict[str, Any]:
     methods = {name: getattr(search, name) for name in METHOD_NAMES if hasattr(search, name)}
     if hasattr(search, "make_worker") and "execute" in methods:
         methods["execute"] = bind_worker(search.execute, search.make_worker)
     if kind == "rounds":
         complete_round_methods(methods)
+    elif kind == "search":
+        methods["make_root"] = make_repeatable(methods["make_root"])
     methods["preserves_spawn_order"] = bool(getattr(search, "preserves_spawn_order", False))
     methods["takes_threshold"] = "make_children" in methods and count_parameters(search.make_children) > 1
     return methods
+
+
+@functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
+def get_methods(search_index: int) -> dict[str, Any]:
+    kind, searches = loaded_definition.get_searches()
+    return collect_methods(kind, searches[search_index])
 
 
 def load_search(problem: bytes) -> dict[str, Any]:
@@ -193,5 +213,6 @@ def load_search(problem: bytes) -> dict[str, Any]:
     process loads that one first.
     """
     index, _, definition = problem.partition(b" ") if problem[:1].isdigit() else (b"0", b"", problem)
+    _errors.exception_directory = _errors.exception_directory or Path(sys.argv[2]).absolute()
     loaded_definition.load_once(definition)
-    return collect_methods(int(index))
+    return get_methods(int(index))

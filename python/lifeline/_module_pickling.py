@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 from ._pickling import LRU_CACHE_TYPE, DigestMixin, find_definition, get_pickler_class, make_cached_function
 from ._references import SCALAR_TYPES
+from ._sets import BASE_SET_TYPES, SetProxies
 
 # Their identity does not matter, or a pickle refers to them by name.
 UNSHARED_TYPES = (
@@ -89,11 +90,12 @@ def get_variable_pickler_class() -> Any:
 
         def __init__(self, file: Any, codec: "VariableCodec") -> None:
             super().__init__(file, {})
+            self.set_proxies = SetProxies()
             self.codec = codec
             self.function_ids: set[int] = set()
 
         def persistent_id(self, value: Any) -> Any:
-            return self.codec.library_objects.get(id(value))
+            return self.codec.library_objects.get(id(value)) or self.set_proxies.find_proxy(value)
 
         def reducer_override(self, value: Any) -> Any:
             if isinstance(value, LRU_CACHE_TYPE) and self.is_user_module(value.__module__):
@@ -125,9 +127,21 @@ def get_variable_digester_class() -> Any:
     class VariableDigester(DigestMixin, get_variable_pickler_class()):  # type: ignore[misc]
         """Also accepts handles: native code and text files, which each process makes for itself."""
 
-        has_handle = False
+        def __init__(self, file: Any, codec: "VariableCodec") -> None:
+            super().__init__(file, codec)
+            self.has_handle = False
+            self.sets: dict[int, Any] = {}  # By id.
+            self.code_constant_ids: set[int] = set()
+
+        def persistent_id(self, value: Any) -> Any:
+            is_variable_set = type(value) in BASE_SET_TYPES and id(value) not in self.code_constant_ids
+            if is_variable_set and id(value) not in self.codec.library_objects:
+                self.sets[id(value)] = value
+            return super().persistent_id(value)
 
         def reducer_override(self, value: Any) -> Any:
+            if isinstance(value, types.CodeType):
+                self.code_constant_ids.update(map(id, value.co_consts))
             if isinstance(value, (type, types.FunctionType, types.CodeType)):
                 return super().reducer_override(value)
             if isinstance(value, HANDLE_TYPES):
@@ -153,14 +167,15 @@ def get_variable_digester_class() -> Any:
 
 
 class VariableUnpickler(pickle.Unpickler):
-    def persistent_load(self, name: tuple[str, str]) -> Any:
-        return find_definition(*name)
+    def persistent_load(self, name_or_set: Any) -> Any:
+        return find_definition(*name_or_set) if type(name_or_set) is tuple else name_or_set
 
 
 class Description(NamedTuple):
     digest: str
     has_handle: bool
     shared_ids: set[int]  # Of the objects that another variable may refer to as well.
+    set_order_hash: int  # Equal in two processes only if their sets have equal hashes in the same order.
 
 
 class VariableCodec:
@@ -175,8 +190,14 @@ class VariableCodec:
         digester = get_variable_digester_class()(types.SimpleNamespace(write=digest.update), self)
         digester.dump(value)
         memo = {key: part for key, (_, part) in digester.memo.copy().items() if not is_named_value(part)}
+        memo.update({key: part for key, part in digester.sets.items() if isinstance(part, set)})
         self.memos.append(memo)
-        return Description(digest.hexdigest()[:32], digester.has_handle, digester.function_ids | set(memo))
+        return Description(
+            digest.hexdigest()[:32],
+            digester.has_handle,
+            digester.function_ids | set(memo),
+            hash(tuple(tuple(part) for part in digester.sets.values() if len(part) > 1)),
+        )
 
     def dump_value(self, value: Any) -> bytes:
         file = io.BytesIO()

@@ -1,4 +1,4 @@
-"""Pickles searches and tasks whose classes a node cannot import, as those of a script or a notebook."""
+"""Pickles values whose classes a node cannot import, as those of a script or a notebook."""
 
 import contextlib
 import dataclasses
@@ -10,14 +10,17 @@ import io
 import pickle
 import sys
 import types
-from typing import Any
+import typing
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
-from ._references import SEARCH_ROOT, Reference, constants, find_constant, make_resolver
+from ._references import SEARCH_ROOT, ObjectIndex, Reference, initial_objects, make_resolver
+from ._sets import BASE_SET_TYPES, SetProxies
 
 # The classes and functions that came with the search, by module and qualified name.
 definitions: dict[tuple[str, str], Any] = {}
 
-EMPTY_CELL = types.CellType()
+DATA_TYPES = {str, bytes, tuple, list, dict}
 LRU_CACHE_TYPE = type(functools.cache(id))
 # cloudpickle 2 copies these, and a dataclass of the script then has no `fields()`.
 DATACLASS_SENTINEL_NAMES = {
@@ -56,10 +59,7 @@ def get_pickler_class() -> Any:
     cloudpickle: Any = importlib.import_module("cloudpickle")
 
     class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-        """Collects the definitions that it pickles by value, and refers to those of `known_definitions`.
-
-        With those of the search, as for a task, it also refers to the constants.
-        """
+        """Collects the definitions that it pickles by value, and refers to those of `known_definitions`."""
 
         def __init__(self, file: Any, known_definitions: dict[tuple[str, str], Any]) -> None:
             super().__init__(file, pickle.HIGHEST_PROTOCOL)
@@ -73,8 +73,6 @@ def get_pickler_class() -> Any:
                 return functools.cached_property, (value.func,), {"attrname": value.attrname}
             if issubclass(type(value), types.ModuleType):  # cloudpickle refuses a subclass.
                 return self.dispatch_table[types.ModuleType](value)
-            if self.known_definitions is definitions and (reference := constants.find_reference(value)):
-                return find_constant, (reference,)
             if id(value) in DATACLASS_SENTINEL_NAMES:
                 return find_definition, ("dataclasses", DATACLASS_SENTINEL_NAMES[id(value)])
             if not isinstance(value, (type, types.FunctionType)):
@@ -84,23 +82,27 @@ def get_pickler_class() -> Any:
             reduction = super().reducer_override(value)
             if reduction is not NotImplemented:
                 self.new_definitions.append(value)
+                if vars(value).get("__orig_bases__") == (typing.NamedTuple,):  # It is no valid base.
+                    metaclass, name, _, *arguments = reduction[1]
+                    return reduction[0], (metaclass, name, (tuple,), *arguments), *reduction[2:]
             return reduction
 
     return Pickler
 
 
-def dump_task(task: object) -> bytes:
-    file = io.BytesIO()
-    get_pickler_class()(file, definitions).dump(task)
-    return file.getvalue()
+class PickledSearch(NamedTuple):
+    data: bytes  # The input of load_search().
+    definitions: list[Any]  # The classes and functions that it contains.
+    objects: list[tuple[Reference, Any]]  # All that it contains, with the references that nodes give them.
 
 
-def dump_search(search: object, module_objects: dict[int, Reference]) -> tuple[bytes, list[Any]]:
-    """Return the input of load_search(), and the classes and functions that it contains."""
+def dump_search(search: object, module_objects: ObjectIndex) -> PickledSearch:
+    set_proxies = SetProxies()
 
     class SearchPickler(get_pickler_class()):  # type: ignore[misc]
-        def persistent_id(self, value: Any) -> Reference | None:
-            return module_objects.get(id(value))
+        def persistent_id(self, value: Any) -> Any:
+            entry = module_objects.get(id(value))
+            return entry[0] if entry else set_proxies.find_proxy(value)
 
     file = io.BytesIO()
     pickler = SearchPickler(file, {})
@@ -109,26 +111,27 @@ def dump_search(search: object, module_objects: dict[int, Reference]) -> tuple[b
     named_definitions = {get_definition_name(value): value for value in contained_definitions}
     pickler.dump(named_definitions)  # The memo makes these the same objects as in `search`.
     definitions.update(named_definitions)
-    return file.getvalue(), contained_definitions
+    return PickledSearch(file.getvalue(), contained_definitions, name_objects(pickler.memo.copy().values()))
 
 
-def add_search_constants(search: Any) -> None:
-    """They are in its fields, and in the classes, global variables and closures of its definitions."""
-    namespaces: list[Any] = []
-    for definition in definitions.values():
-        if isinstance(definition, type):
-            namespaces.append(sorted(vars(definition).items()))
-        else:
-            cells = [cell for cell in definition.__closure__ or () if cell != EMPTY_CELL]
-            variables = [item for item in definition.__globals__.items() if item[0] != "__builtins__"]
-            namespaces += [sorted(variables), definition.__defaults__, [cell.cell_contents for cell in cells]]
-    module_names = {"__main__", *constants.own_module_names, *(module_name for module_name, _ in definitions)}
-    constants.add_roots([(SEARCH_ROOT, (search, namespaces))], module_names)
+def name_objects(memo_entries: Iterable[tuple[int, Any]]) -> list[tuple[Reference, Any]]:
+    """Every process that loads one pickle has the same memo."""
+    return [((SEARCH_ROOT, (index,)), part) for index, part in memo_entries if type(part) not in DATA_TYPES]
+
+
+def add_search_objects(entries: Iterable[tuple[Reference, Any]]) -> None:
+    initial_objects.user_module_names.update(
+        module_name for (module_name, _), value in definitions.items() if isinstance(value, type)
+    )
+    initial_objects.add_objects(entries)
 
 
 def load_search(pickled_search: bytes) -> Any:
+    resolve_reference = make_resolver()
+
     class SearchUnpickler(pickle.Unpickler):
-        persistent_load = staticmethod(make_resolver())
+        def persistent_load(self, value: Any) -> Any:
+            return value if type(value) in BASE_SET_TYPES else resolve_reference(value)
 
     unpickler = SearchUnpickler(io.BytesIO(pickled_search))
     search = unpickler.load()
@@ -136,14 +139,14 @@ def load_search(pickled_search: bytes) -> Any:
     for (_, qualified_name), value in definitions.items():
         if value.__qualname__ != qualified_name:  # cloudpickle omits that of a class.
             value.__qualname__ = qualified_name
-    add_search_constants(search)
+    add_search_objects(name_objects(unpickler.memo.copy().items()))  # type: ignore[attr-defined]
     return search
 
 
 def format_set_element(value: Any) -> str:
     """Return a text that does not depend on the hash seed, or raise TypeError."""
-    if type(value) in (set, frozenset):
-        return f"{type(value).__name__}({','.join(sorted(map(format_set_element, value)))})"
+    if type(value) in BASE_SET_TYPES:
+        return f"{BASE_SET_TYPES[type(value)].__name__}({','.join(sorted(map(format_set_element, value)))})"
     if type(value) is tuple:
         return f"({','.join(map(format_set_element, value))})"
     if isinstance(value, enum.Enum):
@@ -160,7 +163,7 @@ class DigestMixin:
         if type(value) is str:  # Whether equal strings are one object differs between processes.
             is_script_path = value == getattr(sys.modules["__main__"], "__file__", None)
             return b"" if is_script_path else value.encode(errors="surrogatepass")
-        if type(value) in (set, frozenset):
+        if type(value) in BASE_SET_TYPES:
             with contextlib.suppress(TypeError):  # Its order can then only make equal values differ.
                 return [format_set_element(value).encode()]
         return super().persistent_id(value)  # type: ignore[misc]

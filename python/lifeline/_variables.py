@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from ._errors import InputError
 from ._module_pickling import VariableCodec, get_namespace, index_library_objects, load_value
-from ._references import Reference, constants, index_module_objects
+from ._references import ObjectIndex, index_module_objects, index_objects, initial_objects
 
 INSTALLATION_DIRECTORIES = {"site-packages", "dist-packages"}
 # The interpreter makes or caches these members of a class.
@@ -34,6 +34,7 @@ class Variable(NamedTuple):
     group_index: int = 0
     defect: str = ""  # Why a node cannot get the value.
     is_instrumented: bool = False  # pytest has rewritten it, so it does not identify the search.
+    set_order_hash: int = 0
 
 
 class ModuleState(NamedTuple):
@@ -83,7 +84,7 @@ def collect_all_variables(module_names: Iterable[str], process_state: Collection
     return dict(item for name in module_names for item in collect_variables(name, process_state).items())
 
 
-def index_own_objects(module_names: Collection[str], process_state: Collection[str]) -> dict[int, Reference]:
+def index_own_objects(module_names: Collection[str], process_state: Collection[str]) -> ObjectIndex:
     if not module_names:
         return {}
     variables = collect_all_variables(module_names, process_state)
@@ -117,7 +118,9 @@ def capture_module_state(module_names: Collection[str], process_state: list[str]
             variables[path] = Variable("", defect=f"it can be neither compared nor sent ({error})")
             continue
         defect = find_defect(path, value, description.has_handle)
-        variables[path] = Variable(description.digest, 0, defect, is_instrumented(path, value))
+        variables[path] = Variable(
+            description.digest, 0, defect, is_instrumented(path, value), description.set_order_hash
+        )
         if not defect:
             shared_ids[path] = description.shared_ids
     state = ModuleState({name: {} for name in module_names}, [], process_state)
@@ -149,6 +152,11 @@ def is_instrumented(path: Path, value: Any) -> bool:
     return path[-1].startswith("@py") or (is_function and "@pytest_ar" in value.__globals__)
 
 
+def needs_replacement(own_variable: Variable, variable: Variable) -> bool:
+    has_other_order = not variable.defect and variable.set_order_hash != own_variable.set_order_hash
+    return not variable.digest or variable.digest != own_variable.digest or has_other_order
+
+
 def find_owner(path: Path) -> Any:
     return functools.reduce(getattr, path[1:-1], importlib.import_module(path[0]))
 
@@ -158,7 +166,7 @@ class ModuleSynchronizer:
 
     def __init__(self, state: ModuleState) -> None:
         self.state = state
-        constants.own_module_names.update(state.variables)
+        initial_objects.user_module_names.update(state.variables)
         self.imported_names: list[str] = []  # Their code has run.
         self.new_names: list[str] = []  # Those that are not synchronized. Loading a group can add more.
         self.loaded_groups: dict[int, dict[Path, Any]] = {}
@@ -167,45 +175,48 @@ class ModuleSynchronizer:
         self.imported_names.append(name)
         self.new_names.append(name)
 
-    def compute_digests(self, module_names: Iterable[str]) -> dict[Path, str]:
+    def describe_variables(self, module_names: Collection[str]) -> dict[Path, Variable]:
+        if not module_names:
+            return {}
         codec = VariableCodec(self.state.variables)
-        digests = {}
-        for name in module_names:
-            for path, value in collect_variables(name, self.state.process_state).items():
-                digests[path] = ""
-                with contextlib.suppress(Exception):  # It then differs from any value that can be sent.
-                    digests[path] = codec.describe_value(value).digest
-        return digests
+        variables = {}
+        for path, value in collect_all_variables(module_names, self.state.process_state).items():
+            variables[path] = Variable("")
+            with contextlib.suppress(Exception):  # It then differs from any value that can be sent.
+                description = codec.describe_value(value)
+                variables[path] = Variable(description.digest, set_order_hash=description.set_order_hash)
+        return variables
 
     @contextlib.contextmanager
     def synchronize_imports(self) -> Iterator[None]:
         """The caller's state includes what an import does to earlier modules, such as a registration."""
         earlier_names = list(self.imported_names)
-        earlier_digests = self.compute_digests(earlier_names) if earlier_names else {}
+        earlier_digests = {path: item.digest for path, item in self.describe_variables(earlier_names).items()}
         yield
         self.synchronize_new_modules()
-        for path, digest in (self.compute_digests(earlier_names) if earlier_names else {}).items():
+        for path, own_variable in self.describe_variables(earlier_names).items():
             variable = self.state.variables[path[0]].get(path)
-            if variable and digest not in (earlier_digests.get(path), variable.digest):
+            if variable and own_variable.digest not in (earlier_digests.get(path), variable.digest):
                 self.load_group(path, variable)
         self.synchronize_new_modules()
         library_objects = index_library_objects(self.state.variables)
         for name in self.imported_names[len(earlier_names):]:
             roots = collect_variables(name, self.state.process_state).items()
-            constants.add_roots(sorted(roots), {"__main__", *self.state.variables}, library_objects)
+            objects = index_objects(sorted(roots), {"__main__", *self.state.variables}, library_objects)
+            initial_objects.add_objects(objects.values())
 
     def synchronize_new_modules(self) -> None:
         while self.new_names:
             names, self.new_names = self.new_names, []
-            digests = self.compute_digests(names)
+            own_variables = self.describe_variables(names)
             variables = {path: item for name in names for path, item in self.state.variables[name].items()}
-            for path in sorted(digests.keys() - variables.keys(), key=len, reverse=True):
+            for path in sorted(own_variables.keys() - variables.keys(), key=len, reverse=True):
                 if len(path) == 2 or (*path[:-1], "__bases__") in variables:
                     delattr(find_owner(path), path[-1])
             for path, variable in variables.items():
                 if not variable.defect and variable.group_index in self.loaded_groups:
                     self.assign_variable(path, self.loaded_groups[variable.group_index][path])
-                elif not variable.digest or variable.digest != digests.get(path):
+                elif needs_replacement(own_variables.get(path, Variable("")), variable):
                     self.load_group(path, variable)
 
     def load_group(self, path: Path, variable: Variable) -> None:

@@ -1,4 +1,5 @@
 // The extension module `lifeline._native`.
+#include <dlfcn.h>
 #include <pybind11/stl.h>
 #include <unistd.h>
 
@@ -27,13 +28,23 @@ ProgramPointer make_program(const std::string& kind) {
   return factories.at(kind)();
 }
 
-pid_t fork_interpreter() {
+pid_t fork_interpreter_with(pid_t (*fork_process)()) {
   PyOS_BeforeFork();
-  const pid_t pid = ::fork();
+  const pid_t pid = fork_process();
   const int fork_error = errno;
   pid == 0 ? PyOS_AfterFork_Child() : PyOS_AfterFork_Parent();
   errno = fork_error;
   return pid;
+}
+
+pid_t fork_interpreter() {
+  return fork_interpreter_with(::fork);
+}
+
+/// Skips the handlers of `pthread_atfork`. Returns -1 on failure, as before glibc 2.34.
+pid_t fork_without_handlers() {
+  void* const function = ::dlsym(RTLD_DEFAULT, "_Fork");
+  return function != nullptr ? fork_interpreter_with(reinterpret_cast<pid_t (*)()>(function)) : -1;
 }
 
 /// `command` starts this program again. `arguments` begin with the name that messages show.
@@ -61,6 +72,7 @@ PYBIND11_MODULE(_native, module) {
   using namespace lifeline::python;
   module.attr("version") = LIFELINE_VERSION;
   module.def("run_program", run_program);
+  module.def("fork_without_handlers", fork_without_handlers);
   module.def("format_value",
              [](py::handle value) { return convert_to_value(value, Form::ordered).report(); });
   define_context(module);

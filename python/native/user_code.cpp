@@ -29,11 +29,16 @@ bool is_plain(PyObject* object, int depth = 0) {
          PyBytes_CheckExact(object) || PyBool_Check(object) || object == Py_None;
 }
 
+/// Whether Python code has called the library, in a task, in set-up code or in a client.
+bool is_called_by_python() {
+  return active_context.task != nullptr || active_context.set_up != nullptr || !methods.make_root;
+}
+
 }  // namespace
 
 void throw_user_error(const py::error_already_set& error) {
-  if (active_context.task != nullptr || active_context.set_up != nullptr || !methods.make_root) {
-    throw error;  // Python code has called the library, in a task, in set-up code or in a client.
+  if (is_called_by_python()) {
+    throw error;
   }
   try {
     check_task_error();
@@ -58,7 +63,7 @@ void check_task_error() {
 
 void PythonValue::encode(Encoder& encoder) const {
   run_user_code([&] {
-    static const py::handle dump_task = import_attribute("lifeline._pickling", "dump_task");
+    static const py::handle dump_task = import_attribute("lifeline._tasks", "dump_task");
     const py::handle value = object ? py::handle(object) : py::handle(Py_None);
     const bool is_marshaled = is_plain(value.ptr());
     const py::bytes bytes = is_marshaled
@@ -72,9 +77,10 @@ void PythonValue::decode(Decoder& decoder) {
   const auto is_marshaled = decoder.read<bool>();
   const auto bytes = decoder.read<detail::BytesView>();
   object = run_user_code([&] {
-    static const py::handle load_pickle = import_attribute("pickle", "loads");
+    static const py::handle load_task = import_attribute("lifeline._tasks", "load_task");
+    const py::bool_ is_stored_value(is_called_by_python());
     return is_marshaled ? take_reference(PyMarshal_ReadObjectFromString(bytes.data(), std::ssize(bytes)))
-                        : call_function(load_pickle, py::bytes(bytes));
+                        : call_function(load_task, py::bytes(bytes), is_stored_value);
   });
 }
 

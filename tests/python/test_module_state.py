@@ -202,6 +202,7 @@ def test_nodes_get_the_variables_that_the_caller_has_changed_in_its_modules(tmp_
     with pytest.raises(lifeline.InputError, match=r"private flag.*process_state=\['parameters._is_ready'\]"):
         lifeline.run(Calls(add_parameters), workers=1)
     options = {"workers": 1, "job_dir": tmp_path / "job", "process_state": ["parameters._is_ready"]}
+    options["compare_with_caller"] = False  # The result contains that variable.
     for _ in range(2):
         assert lifeline.run(Calls(add_parameters), **options).result == [7, 8, 9, 0]
     parameters.SCALE = 6
@@ -287,46 +288,29 @@ def test_stolen_tasks_keep_the_identity_of_constants(tmp_path):
     assert run_script(tmp_path / "script.py", source) == [[[True] * 5], True]
 
 
-def test_reference_gives_the_initial_state_after_a_task_has_changed_the_object(tmp_path):
+def test_task_gets_its_encoded_state_after_a_task_has_changed_the_object(tmp_path):
     """A repeated task is decoded in a process in which its first execution has run."""
     write_modules(tmp_path, model="class Board:\n    pass\nSTART = Board()\nSTART.depth = 1")
     statements = """
-import pickle, model
+import model
 def repeat_task():
-    encoding = lifeline._pickling.dump_task(model.START)
+    encoding = lifeline._tasks.dump_task(model.START)
     model.START.depth = 7
-    depth, model.START.depth = pickle.loads(encoding).depth, 1
+    depth, model.START.depth = lifeline._tasks.load_task(encoding).depth, 1
     return depth"""
     assert evaluate_twice(tmp_path, statements, "repeat_task()") == [1, 1]
 
 
-@pytest.mark.xfail(reason="a task copies an object with a mutable field", raises=AssertionError, strict=True)
 def test_task_keeps_the_identity_of_an_object_with_a_list(tmp_path):
     write_modules(tmp_path, model="class Species:\n    pass\nIRON = Species()\nIRON.charges = [2]")
-    copy = "pickle.loads(lifeline._pickling.dump_task(model.IRON))"
-    assert evaluate_twice(tmp_path, "import pickle, model", f"int({copy} is model.IRON)")[1] == 1
+    copy = "lifeline._tasks.load_task(lifeline._tasks.dump_task(model.IRON))"
+    assert evaluate_twice(tmp_path, "import model", f"int({copy} is model.IRON)")[1] == 1
 
 
-@pytest.mark.xfail(reason="the order of a set differs between processes", raises=AssertionError, strict=True)
 def test_order_of_a_set_agrees_with_the_values_derived_from_it(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "1")
     write_modules(tmp_path, model="NAMES = set('abcdefghij')\nORDER = list(NAMES)")
     assert evaluate_twice(tmp_path, "import model", "int(list(model.NAMES) == model.ORDER)") == [1, 1]
-
-
-@pytest.mark.xfail(reason="no pickle contains this state", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    "source, statement, expression",
-    [
-        ("", "SCALE = 7", "globals().get('SCALE', 1)"),
-        ("class Base: pass", "class Derived(model.Base): pass", "len(model.Base.__subclasses__())"),
-        ("import numpy\nA = numpy.zeros(2)\nV = A[:1]", "model.A[1] = 1", "int(model.V.base is model.A)"),
-    ],
-)
-def test_nodes_get_state_that_no_variable_names(tmp_path, source, statement, expression):
-    write_modules(tmp_path, model=source)
-    expected_value, value = evaluate_twice(tmp_path, f"import model\n{statement}", expression)
-    assert value == expected_value
 
 
 def test_own_module_may_have_the_name_of_a_standard_one(tmp_path):
@@ -413,6 +397,13 @@ def test_changed_library_is_refused_unless_an_own_module_changes_it(tmp_path, st
     assert f"process_state=['{name}']" in evaluate_twice(tmp_path, prologue + statement, expression)
     expression += " + len([configuration])"
     assert evaluate_twice(tmp_path, prologue + "import configuration", expression) == [5, 5]
+
+
+def test_library_may_compile_a_function_at_its_first_call(tmp_path):
+    source = "def get_scale():\n    get_scale.__code__ = (lambda: 1).__code__\n    return 1"
+    write_modules(tmp_path / "site-packages", library=source)
+    statements = f"sys.path.append('{tmp_path}/site-packages')\nimport library"
+    assert evaluate_twice(tmp_path, statements, "library.get_scale()") == [1, 1]
 
 
 def test_changed_library_is_refused_when_a_task_imports_it(tmp_path):
