@@ -109,6 +109,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Worker processes](worker-processes.md)
 - [The Python binding](python.md)
 - [Changes to imported Python modules](module-state.md)
+- [Comparing a Python search with its caller](caller-comparison.md)
 
 ## Skeletons and solvers
 

@@ -35,10 +35,23 @@ of a sentinel in the same way, so that result depended on timing. The rule is no
 | Option | Outcome |
 |---|---|
 | Put the search into the groups | It replaces objects that have not changed, and does nothing for tasks. |
-| Number the objects by the memo of a pickler | The order of a set of such objects depends on their addresses, so two nodes could swap two of them. |
-| **A path of indices and fields** | Chosen. It does not lead through sets or the objects of libraries. |
+| Number a module's objects by the memo of a pickler | Each node imports its own, so their order can differ. |
+| **A path of indices and fields for a module, and the memo index for the search** | Chosen. All nodes load one pickle of the search, so its memo also names what closures and sets hold. |
 
-A task refers only to objects that are equal only to themselves, and whose fields are immutable and unchanged, since its state may be an object of the search that it changes in place.
-The first version compared only two levels of fields, and so sent a board with a changed array as a reference: 860 for 256. A receiver whose own object has changed rebuilds the initial state.
+A task may change such an object in place, as a board, or the object may hold a cache. The first needs the state to travel, and the second the identity, and nothing tells them apart.
 
-The order of a set of strings cannot be sent: the caller's hash seed is not known, and even an equal one does not keep the order in a rebuilt set.
+| Option for a task | Outcome |
+|---|---|
+| A reference if two levels of fields are unchanged | It sent a board with a changed array as a reference: 860 for 256. |
+| A reference if all fields are immutable and unchanged | Used before. An object with a list lost its identity. |
+| A reference if the whole state is unchanged, else a copy or an error | One `cached_property` then loses the identity, or refuses a correct program. |
+| Update lists and arrays in place too | A Python hook for each number of a task, and keyed spawns of one list with different contents would collapse. |
+| **A reference and the state; the receiver assigns the fields that differ** | Chosen for objects that are equal only to themselves. Another instance of the user's classes is the receiver's own if it is equal, and otherwise a copy. |
+
+A value of a table is decoded while a task runs, so it never assigns, and is a copy if it differs. The root is restored in the same way before it is repeated.
+
+## The order of sets
+
+`ORDER = list(NAMES)` in the caller disagreed with `NAMES` on a node, and a set of objects had another order on each node. The caller's hash secret cannot be given to a new interpreter, and an equal one would not
+keep the order of a rebuilt set. Refusing every set would refuse most programs. So a pickled set that is rebuilt in another order becomes a subclass that iterates in the sender's order, and a module's set is replaced
+unless its hashes come in the same order. Sets of small integers usually stay plain. A set that a task builds has the node's order, which [the comparison](caller-comparison.md) covers.

@@ -183,7 +183,8 @@ def test_comparison_changes_neither_the_search_nor_the_files_of_the_caller(tmp_p
     with open(tmp_path / "file", "wb") as file:
         descriptor = file.fileno()
         lifeline.run(search, workers=1)
-    assert (search.elements, (tmp_path / "file").read_bytes(), capfd.readouterr().out) == ([None], b"", "output\n")
+    assert (search.elements, (tmp_path / "file").read_bytes()) == ([None], b"")
+    assert capfd.readouterr().out == "output\n"
 
 
 def test_task_that_blocks_only_delays_the_start():
@@ -193,7 +194,7 @@ def test_task_that_blocks_only_delays_the_start():
 
 
 def test_caller_with_a_thread_runs_no_native_fork_handler(tmp_path):
-    """That of OpenBLAS deadlocks while another thread multiplies matrices. Here, each one would be counted."""
+    """That of OpenBLAS deadlocks while another thread multiplies matrices."""
     if not hasattr(LIBC, "_Fork"):
         pytest.skip("glibc is older than 2.34")
     source = """
