@@ -102,6 +102,7 @@ Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDe
       consensus_(consensus),
       planner_(planner),
       eviction_policy_(context, messenger, detector),
+      recovery_timer_(context, detector),
       sampled_last_node_id_(context.get_self()) {}
 
 bool Coordinator::is_active() const {
@@ -161,7 +162,7 @@ void Coordinator::on_view() {
 
   const Time now = context_.get_time();
   notices_.on_view(view, now);
-  update_unavailable_shards();
+  recovery_timer_.on_view();
   if (now - std::exchange(last_view_time_, now) >= get_wave_allowance()) {
     churn_start_time_ = now;
   }
@@ -301,6 +302,7 @@ void Coordinator::poll() {
     requests_.last_established_id = std::exchange(sampled_last_node_id_, context_.get_view().last_node_id);
     next_sample_time_ = now + context_.get_settings().lease * 3 / 2;
   }
+  recovery_timer_.poll();
   // R95: each stall restarts the probes that an eviction needs.
   if (is_active() && eviction_policy_.has_recent_suspicion()) {
     detector_.yield_role_after_stall();
@@ -308,10 +310,6 @@ void Coordinator::poll() {
   if (!is_active()) {
     step_down();
     return;
-  }
-  if (now - std::exchange(last_active_time_, now) >= context_.get_settings().get_takeover_timeout() ||
-      !was_active_) {
-    admission_start_time_ = now;
   }
   if (!std::exchange(was_active_, true) && context_.get_view().voters.front() != context_.get_self()) {
     context_.trace_branch("coordinator_takeover");
@@ -364,34 +362,15 @@ void Coordinator::step_down() {
   needs_plan_ = true;
 }
 
-/// Every member keeps these times, so that a change of the coordinator does not restart the recovery timeout.
-void Coordinator::update_unavailable_shards() {
-  const View& view = context_.get_view();
-  std::erase_if(unavailable_since_, [&](const auto& entry) {
-    return view.is_shard_deleted(entry.first) || !view.get_shard(entry.first).replicas.empty();
-  });
-  for (const ShardConfig& shard : view.shards) {
-    if (shard.replicas.empty() && !shard.is_unloaded) {
-      unavailable_since_.try_emplace(shard.id, context_.get_time());
-    }
-  }
-}
-
 void Coordinator::check_unavailable_shards() {
   const View& view = context_.get_view();
-  const JobSettings& settings = context_.get_settings();
-  // An evicted replica may have been waiting for a coordinator, or may have been paused with this one.
-  const Time admission_end_time = admission_start_time_ + std::min(settings.lease, settings.recovery_timeout);
-  for (const auto& [id, since] : unavailable_since_) {
-    const bool can_return = !view.get_shard(id).evicted_replicas.empty();
-    if (!outcome_ &&
-        (!can_return || context_.is_due(std::max(since + settings.recovery_timeout, admission_end_time)))) {
-      propose_outcome({.state = RunState::lost,
-                       .text = SharedBytes(fmt::format(
-                           "shard_lost: every replica of shard {} {}", to_number(id),
-                           can_return ? "was unreachable for the recovery timeout" : "has crashed")),
-                       .may_continue = !view.recovery.suspension || view.recovery.suspension->may_continue});
-    }
+  if (const std::optional<ShardId> id = recovery_timer_.find_lost_shard(); id && !outcome_) {
+    const bool can_return = !view.get_shard(*id).evicted_replicas.empty();
+    propose_outcome({.state = RunState::lost,
+                     .text = SharedBytes(fmt::format(
+                         "shard_lost: every replica of shard {} {}", to_number(*id),
+                         can_return ? "was unreachable for the recovery timeout" : "has crashed")),
+                     .may_continue = !view.recovery.suspension || view.recovery.suspension->may_continue});
   }
 }
 

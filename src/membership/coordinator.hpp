@@ -9,6 +9,7 @@
 #include "membership/eviction_policy.hpp"
 #include "membership/failure_detector.hpp"
 #include "membership/notice_tracker.hpp"
+#include "membership/recovery_timer.hpp"
 #include "membership/view_planner.hpp"
 
 namespace lifeline::detail {
@@ -46,6 +47,7 @@ class Coordinator {
   [[nodiscard]] bool has_deletion_request(ShardId shard) const { return requests_.deletions.contains(shard); }
 
   [[nodiscard]] const NoticeTracker& get_notices() const { return notices_; }
+  [[nodiscard]] RecoveryTimer& get_recovery_timer() { return recovery_timer_; }
 
   /// Returns why the view that this node has just decided evicts `node`.
   [[nodiscard]] std::string describe_eviction(NodeId node) const;
@@ -53,7 +55,6 @@ class Coordinator {
  private:
   bool are_usages_due();
   void step_down();
-  void update_unavailable_shards();
   void check_unavailable_shards();
   void update_silent_nodes();
   [[nodiscard]] bool is_leaving(const Member& member) const;
@@ -81,6 +82,7 @@ class Coordinator {
   const ViewPlanner& planner_;
   EvictionPolicy eviction_policy_;
   NoticeTracker notices_;
+  RecoveryTimer recovery_timer_;
 
   ViewRequests requests_;
   TableGenerations table_generations_;  ///< As reported.
@@ -93,15 +95,12 @@ class Coordinator {
   Time voter_selection_time_{};              ///< When `voter_candidates_` last changed.
   std::set<NodeId> unconfirmed_replicas_;    ///< Leavers keep their replicas until one of these answers.
   Time replica_probe_time_ = never;  ///< Only an answer to a ping from this time on confirms a replica.
-  std::map<ShardId, Time> unavailable_since_;
   bool was_active_ = false;
   bool needs_plan_ = true;
   bool has_proposed_plan_ = false;    ///< In this epoch.
   ViewPointer view_;                  ///< Of the last on_view().
   bool has_undecided_value_ = false;  ///< Another voter holds one, so even an empty delta is proposed.
 
-  Time last_active_time_{};
-  Time admission_start_time_{};  ///< Since then, this node has coordinated without a stall.
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};

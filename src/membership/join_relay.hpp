@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "membership/recovery_timer.hpp"
 #include "membership/reporter.hpp"
 
 namespace lifeline::detail {
@@ -11,7 +12,7 @@ namespace lifeline::detail {
 /// silent node on their way to the coordinator, or on the view's way back, then costs no retry by the joiner.
 class JoinRelay {
  public:
-  JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter);
+  JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter, RecoveryTimer& recovery_timer);
 
   /// Records joins that are about to be passed on.
   void track_joins(const std::vector<ProcessInfo>& joins);
@@ -34,6 +35,7 @@ class JoinRelay {
   MemberContext& context_;
   Messenger& messenger_;
   Reporter& reporter_;
+  RecoveryTimer& recovery_timer_;
   std::map<ProcessNonce, PendingJoin> joins_;
   Time next_check_time_{};
 };

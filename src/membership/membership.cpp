@@ -32,7 +32,7 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       consensus_(context, messenger, std::bind_front(&Membership::on_decision, this)),
       coordinator_(context, messenger, detector_, consensus_, planner),
       reporter_(context, messenger, detector_),
-      join_relay_(context, messenger, reporter_) {
+      join_relay_(context, messenger, reporter_, coordinator_.get_recovery_timer()) {
   messenger.register_handler(this, &Membership::on_report);
   messenger.register_handler(this, &Membership::on_rejection);
 }

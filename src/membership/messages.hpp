@@ -50,6 +50,7 @@ struct JoinAcceptance {
   static constexpr Lane lane = Lane::data;
   JobDefinition job;
   View view;
+  std::map<ShardId, Duration> recovery_timeouts;  ///< What remains for each shard without a replica.
 };
 
 struct Rejection {

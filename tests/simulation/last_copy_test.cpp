@@ -553,6 +553,28 @@ TEST_P(LastCopy, R58SilentReplicaIsEvictedWithinTheNoticeOfTheOthers) {
   }
 }
 
+TEST_P(LastCopy, ReplacementOfAllMembersDoesNotRestartTheRecoveryTimeout) {
+  get_settings().job.replica_count = 1;
+  get_settings().job.recovery_timeout = 10s;
+  // With the shorter interval, no member stays for a lease.
+  for (const Duration replacement_interval : {1500ms, 300ms}) {
+    SCOPED_TRACE(to_seconds(replacement_interval));
+    get_directory() = JobDirectory();
+    start_run(4, 100s);
+    get_faults().crash_processes({get_non_voters().front()}, CloseMode::silent);
+    wait_until([&] { return get_view().members.size() == 3; });
+    const Time deadline = get_cluster().get_time() + get_settings().job.recovery_timeout;
+    while (!get_view().has_ended()) {
+      ASSERT_LT(get_cluster().get_time(), deadline + 500ms);
+      get_cluster().start_process();
+      get_faults().reclaim_processes(get_processes({get_view().members.front().id}));
+      get_cluster().run_until([&] { return get_view().has_ended(); }, replacement_interval);
+    }
+    EXPECT_GT(get_cluster().get_time(), deadline - 1s);
+    EXPECT_EQ(finish_run(), RunStatus::lost);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, get_scenario_seeds());
 
 }  // namespace

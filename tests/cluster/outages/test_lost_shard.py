@@ -3,12 +3,9 @@
 import signal
 import time
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
-
 RECOVERY_TIMEOUT_S = 8
 
 
-@mark_known_issue("each member measures the recovery timeout of a shard from its own join", False)
 def test_job_with_a_lost_shard_restarts_while_its_members_are_replaced(cluster):
     options = ["--tree", "T1WL", "--replicas", 1, "--recovery-timeout-s", RECOVERY_TIMEOUT_S]
     nodes = [cluster.start_busy_nodes(1, *options, worker_count=1)[0] for _ in range(4)]
@@ -16,10 +13,9 @@ def test_job_with_a_lost_shard_restarts_while_its_members_are_replaced(cluster):
     cluster.wait_for_members(nodes)
     deadline = time.monotonic() + 2 * RECOVERY_TIMEOUT_S
     while not any(node.read_events("run_ended") for node in cluster.nodes):
-        assert_promise(time.monotonic() < deadline, f"no restart after {2 * RECOVERY_TIMEOUT_S} s")
+        assert time.monotonic() < deadline, f"no restart after {2 * RECOVERY_TIMEOUT_S} s"
         time.sleep(0.5)
-        if HAS_TRIGGER:
-            nodes.append(cluster.start_node(worker_count=1))
-            nodes[-1].wait_for_event("joined")
-            nodes[0].send_signal(signal.SIGTERM)
-            nodes.pop(0).wait_for_exit()
+        nodes.append(cluster.start_node(worker_count=1))
+        nodes[-1].wait_for_event("joined")
+        nodes[0].send_signal(signal.SIGTERM)
+        nodes.pop(0).wait_for_exit()
