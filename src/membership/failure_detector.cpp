@@ -15,11 +15,6 @@
 namespace lifeline::detail {
 namespace {
 
-/// A process that crashes with unread data sends no FIN until it has sentinels, which takes less than this.
-constexpr Duration sentinel_start_duration = std::chrono::seconds(3);
-/// Refusals of such processes that last this long count as exits, if any exit was seen.
-constexpr Duration max_refusal_duration = std::chrono::seconds(10);
-
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
@@ -46,11 +41,6 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
     last_earlier_id_ = now >= admission_expiry_time_ ? last_node_id_ : last_earlier_id_;
     last_node_id_ = last_id;
     admission_expiry_time_ = now + context_.get_detection_settings().get_retry_interval();
-  }
-  if (const NodeId newest_voter = std::ranges::max(context_.get_view().voters);
-      newest_voter > newest_voter_) {
-    newest_voter_ = newest_voter;
-    sentinel_ready_time_ = now + sentinel_start_duration;
   }
   const bool is_first_voter = context_.get_view().voters.front() == context_.get_self();
   first_voter_time_ = is_first_voter ? std::min(first_voter_time_, now) : never;
@@ -636,21 +626,7 @@ bool FailureDetector::is_quorum_lost() const {
   const JobSettings& settings = context_.get_settings();
   const bool has_asked_contacts =
       context_.get_time() - settings.lease - settings.get_heartbeat_interval() >= majority_exit_time_;
-  const bool has_majority_exited = are_exits_blocking_quorum() || may_assume_exit_of_new_voters();
-  return (has_majority_exited && has_asked_contacts) || quorum_tracker_.is_expired();
-}
-
-/// The assumption can be wrong, so it is made only if every member can restart the job from its directory.
-bool FailureDetector::may_assume_exit_of_new_voters() const {
-  const View& view = context_.get_view();
-  const Duration quorum_age = quorum_tracker_.get_quorum_age();
-  if (view.has_seed_member() || context_.get_time() - quorum_age >= sentinel_ready_time_) {
-    return false;
-  }
-  const auto refusal_count =
-      std::ranges::count_if(view.voters, [this](NodeId id) { return is_refusing(id); });
-  return refusal_count * 2 >= std::ssize(view.voters) && quorum_age >= max_refusal_duration &&
-         (!exited_voters_.empty() || std::ranges::any_of(std::views::values(peers_), &Peer::has_closed));
+  return (are_exits_blocking_quorum() && has_asked_contacts) || quorum_tracker_.is_expired();
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

@@ -156,7 +156,6 @@ class FailureDetector {
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool has_stalled_recently() const;
   [[nodiscard]] bool is_yielding_role() const;
-  [[nodiscard]] bool may_assume_exit_of_new_voters() const;
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] Duration get_accusation_timeout() const;
   [[nodiscard]] QuorumReport make_quorum_report() const;
@@ -168,8 +167,6 @@ class FailureDetector {
   std::vector<Suspicion> suspicions_;
   std::set<NodeId> exited_voters_;
   Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
-  NodeId newest_voter_ = NodeId::none;
-  Time sentinel_ready_time_{};                    ///< From then on, the crash of any voter sends a FIN.
   Time stall_end_time_ = Time::min();             ///< Of this node's latest stall.
   bool has_yielded_role_ = false;                 ///< Since its latest lease without a stall.
   Time first_voter_time_ = never;                 ///< Since then, this node has been the first voter.

@@ -1,9 +1,7 @@
 // R30: A refused connection counts as an exit only after an exit frame or a bare FIN, and a live node sends
 // neither. Each node keeps two silent connections, or one to each peer in a small job, which a crash ends
-// with a FIN. The run ends before the recovery timeout only if half of the voters have exited, or, within 3 s
-// of a new voter and while the run has no member without the job directory, have begun to refuse connections
-// for 10 s beside some exit. Without it, a firewall's `REJECT` evicts a healthy node, or restarts the job
-// from its snapshot.
+// with a FIN. The run ends before the recovery timeout only if half of the voters have exited. Without it, a
+// firewall's `REJECT` evicts a healthy node, or restarts the job from its snapshot.
 #include "transport/sentinels.hpp"
 
 #include <algorithm>

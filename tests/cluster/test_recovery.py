@@ -3,6 +3,7 @@
 import json
 import resource
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -141,7 +142,8 @@ def test_lost_shard_restarts_the_job_and_the_tools_follow(cluster):
 
 
 def test_survivors_restart_the_job_after_the_loss_of_most_voters(cluster):
-    nodes = cluster.start_busy_nodes(6, *JOB)
+    nodes = cluster.start_busy_nodes(6, *JOB, worker_count=1)
+    time.sleep(2.5)  # R30: a crash surely sends a FIN only on a sentinel, and those open within about 1 s.
     survivors = get_non_voters(cluster, nodes)
     survivors.append(next(node for node in nodes if node not in survivors))
     saved_task_count = cluster.take_snapshot()

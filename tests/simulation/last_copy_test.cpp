@@ -2,7 +2,6 @@
 // silence. Most exceed the fault budget, so each asserts its outcome itself.
 #include <gmock/gmock.h>
 
-#include "../unit/known_issue.hpp"
 #include "core/check.hpp"
 #include "membership/messages.hpp"
 #include "scenario.hpp"
@@ -452,7 +451,7 @@ TEST_P(LastCopy, CrashDuringALongRejectingPartitionOfNewVotersLosesNoQuorum) {
   const ProcessList voters = get_processes(get_view().voters);
   get_faults().isolate_processes({voters.at(0), voters.at(1)}, 25s, {.rejects_packets = true});
   get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
-  expect_known_issue(finish_run() != RunStatus::finished, "the refusals of new voters count as exits");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(LastCopy, R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt) {
