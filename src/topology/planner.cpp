@@ -1,7 +1,6 @@
-// R57: A new shard on a joiner and fewer than half of the voters, or on an incomplete set beside leavers,
-// serves only after a view has recorded its primary's report. If it loses all replicas before that, it starts
-// again on a voter. Without it, joiners that exited before their admission lose an empty shard, and end the
-// run.
+// R57: A new shard on a joiner without a vote, or on an incomplete set beside leavers, serves only after a
+// view has recorded its primary's report. If it loses all replicas before that, it starts again on a voter.
+// Without it, joiners that exited before their admission lose an empty shard, and end the run.
 //
 // R125: A retained leaver keeps its primaries, but inherits none while a replica stays. Without it, each
 // leaver in turn delays the retirement of a shard.

@@ -484,11 +484,9 @@ bool must_start_pending(const ShardConfig& shard, const View& view, std::uint32_
   if (shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size())) {
     return true;
   }
-  // A joiner may have exited before its admission. No view evicts half of the voters.
-  const auto is_voter = [&](NodeId id) { return view.is_voter(id); };
+  // A joiner may have exited before its admission. A voter has answered since.
   return std::ranges::any_of(shard.replicas,
-                             [&](NodeId id) { return id > last_established_id && !is_voter(id); }) &&
-         2 * std::ranges::count_if(shard.replicas, is_voter) < std::ssize(view.voters);
+                             [&](NodeId id) { return id > last_established_id && !view.is_voter(id); });
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ namespace lifeline::detail {
 ///
 /// A shard from id `first_new_shard` on is empty, so its whole target set is in sync at once. That set
 /// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a
-/// shard. If there are too few of those, and it includes no voter either, the shard is pending (R57).
+/// shard. If it includes a later member without a vote, the shard is pending (R57).
 void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
                     const ViewRequests& requests);
 

@@ -215,11 +215,7 @@ TEST_P(KnownDelays, BackupsThatCrashAfterTheEvictionOfADepartedJoinerLoseNoShard
 }
 
 TEST_P(KnownDelays, BackupsThatCrashBeforeTheEvictionOfADepartedJoinerLoseNoShard) {
-  const RunStatus status = crash_backups_of_departed_joiner(100ms);
-  if (status == RunStatus::lost) {
-    GTEST_SKIP() << "Known issue: the joiner's empty shard is lost, and the job restarts";
-  }
-  EXPECT_EQ(status, RunStatus::finished);
+  EXPECT_EQ(crash_backups_of_departed_joiner(100ms), RunStatus::finished);
 }
 
 TEST_P(KnownDelays, OneSilentNodeDelaysNoResultBeyond5Seconds) {

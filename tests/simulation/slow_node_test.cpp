@@ -307,8 +307,11 @@ TEST_P(SlowNode, SecondNodeThatASlowLinkKeepsFromWorkingLeaves) {
 }
 
 TEST_P(SlowNode, SecondNodeThatWorksBehindASlowLinkStays) {
-  start_run_with_traffic(2, 15s);
-  get_faults().limit_links(get_non_voters(), 10s, 1e6);
+  start_run_with_traffic(2, 100s);
+  // Bags split at random points. A node that runs out of tasks behind this link waits, and so must leave.
+  Process& second_node = *get_non_voters().front();
+  wait_until([&] { return second_node.get_workers().get_remaining_work() >= 40s; }, 30s);
+  get_faults().limit_links({&second_node}, 10s, 1e6);
   expect_fencing_count(0);
   EXPECT_GT(count_branch("slow_node_has_slow_neighbors"), 0);
 }
