@@ -166,7 +166,7 @@ class FailureDetector {
   std::map<NodeId, Peer> peers_;
   std::vector<Suspicion> suspicions_;
   std::set<NodeId> exited_voters_;
-  Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
+  Time majority_exit_time_ = Time::min();         ///< When the exits reached half of the voters.
   Time stall_end_time_ = Time::min();             ///< Of this node's latest stall.
   bool has_yielded_role_ = false;                 ///< Since its latest lease without a stall.
   Time first_voter_time_ = never;                 ///< Since then, this node has been the first voter.

@@ -14,7 +14,8 @@ struct UrgentJoinAcceptance {
 
 }  // namespace
 
-JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter, RecoveryTimer& recovery_timer)
+JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter,
+                     RecoveryTimer& recovery_timer)
     : context_(context), messenger_(messenger), reporter_(reporter), recovery_timer_(recovery_timer) {
   messenger.register_handler(this, &JoinRelay::on_join_request);
 }
@@ -46,7 +47,9 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
 }
 
 void JoinRelay::send_acceptance(const Address& address) {
-  JoinAcceptance acceptance{.job = context_.get_job(), .view = context_.get_view(), .recovery_timeouts = recovery_timer_.get_remaining_timeouts()};
+  JoinAcceptance acceptance{.job = context_.get_job(),
+                            .view = context_.get_view(),
+                            .recovery_timeouts = recovery_timer_.get_remaining_timeouts()};
   if (acceptance.job.problem_id) {
     acceptance.job.problem = {};
   }

@@ -181,7 +181,8 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
     load_job(std::move(acceptance->job));
     start_member(dependencies_.view_factory->adopt_view(std::move(acceptance->view)));
     if (member_) {
-      member_->get_membership().get_coordinator().get_recovery_timer().set_remaining_timeouts(acceptance->recovery_timeouts);
+      member_->get_membership().get_coordinator().get_recovery_timer().set_remaining_timeouts(
+          acceptance->recovery_timeouts);
     }
     for (const MessageBuffer::Entry& entry : early_messages) {
       if (member_) {
