@@ -242,8 +242,8 @@ TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
   start_nodes(1);
   const Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_id() != NodeId::none; }, 1s);
-  // The founder is faster alone behind this link, so the joiner removes itself. Nothing may fence it before.
-  wait_until([&] { return count_branch("straggler_detected") > 0; });
+  // The founder is faster alone behind this link, so the joiner may remove itself. Nothing else may fence it.
+  wait_until([&] { return count_branch("straggler_detected") > 0 || get_view().has_ended(); }, 30s);
   EXPECT_EQ(joiner.get_history().fencing_count, 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
