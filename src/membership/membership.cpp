@@ -84,8 +84,7 @@ bool Membership::check_identities(const MessageHeader& header, const Sender& sen
   if (header.run_id == view.run_id && header.sender <= view.last_node_id &&
       view.find_member(header.sender) == nullptr) {
     context_.trace_branch("evicted_sender_rejected");
-    rejection.cause = Rejection::Cause::not_member;
-    rejection.evicted_replicas = view.list_evicted_replicas();
+    rejection = make_removal_rejection();
   } else if (header.run_id != view.run_id || header.recipient != context_.get_self()) {
     context_.trace_branch("wrong_recipient_rejected");
     rejection.cause = Rejection::Cause::wrong_recipient;
@@ -166,6 +165,9 @@ void Membership::on_rejection(const Sender& sender, const Rejection& rejection) 
     is_removed_ = true;
     is_evicted_replica_ = rejection.evicted_replicas.contains(process_.nonce);
     removal_source_ = sender.address;
+    notify_removed_nodes(
+        context_.get_view(), [&](NodeId id) { return std::ranges::count(rejection.removed_leavers, id) > 0; },
+        {.cause = Rejection::Cause::not_member, .evicted_replicas = rejection.evicted_replicas});
   } else if (rejection.cause == Rejection::Cause::wrong_recipient) {
     detector_.on_wrong_recipient(sender.id, rejection.nonce);
   } else if (rejection.cause == Rejection::Cause::joining) {
@@ -181,15 +183,8 @@ void Membership::on_decision(const SharedBytes& delta) {
     context_.trace_branch("all_voters_replaced");
   }
   Environment& environment = context_.get_environment();
-  const Time now = context_.get_time();
-  std::erase_if(removed_leavers_, [now](const RemovedLeaver& leaver) { return leaver.expiry_time < now; });
   for (const Member& member : previous->members) {
-    if (view.find_member(member.id) != nullptr) {
-      continue;
-    }
-    if (member.is_leaving) {
-      removed_leavers_.push_back({member.id, member.process.address, now + context_.get_settings().lease});
-    } else {
+    if (!member.is_leaving && view.find_member(member.id) == nullptr) {
       environment.log_event(
           "evicted", fmt::format("node {} at {}, pid {}: {}", to_number(member.id), member.process.address,
                                  member.process.pid, coordinator_.describe_eviction(member.id)));
@@ -205,7 +200,11 @@ void Membership::on_decision(const SharedBytes& delta) {
 void Membership::on_install(const View& previous, NodeId source) {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
-  notify_removed_nodes(previous);
+  if (source == self) {
+    record_removed_leavers(previous);
+  }
+  notify_removed_nodes(
+      previous, [&](NodeId id) { return view.find_member(id) == nullptr; }, make_removal_rejection());
   is_removed_ = view.find_member(self) == nullptr;
   if (is_removed_) {
     is_evicted_replica_ = view.list_evicted_replicas().contains(process_.nonce);
@@ -250,9 +249,20 @@ Neighborhood Membership::update_layers() {
   return neighborhood;
 }
 
+void Membership::record_removed_leavers(const View& previous) {
+  const Time now = context_.get_time();
+  std::erase_if(removed_leavers_, [now](const RemovedLeaver& leaver) { return leaver.expiry_time < now; });
+  for (const Member& member : previous.members) {
+    if (member.is_leaving && context_.get_view().find_member(member.id) == nullptr) {
+      removed_leavers_.push_back({member.id, member.process.address, now + context_.get_settings().lease});
+    }
+  }
+}
+
 /// Tells removed neighbors, which are no longer in the tree, so that a leaver can exit at once. A leaver may
 /// be the last node that reaches another one, so it also tells the other replicas of its shards.
-void Membership::notify_removed_nodes(const View& previous) {
+void Membership::notify_removed_nodes(const View& previous, const std::function<bool(NodeId)>& is_removed,
+                                      const Rejection& rejection) {
   const std::vector<NodeId> watched_nodes = detector_.get_watched_nodes();
   std::set<NodeId> nodes(watched_nodes.begin(), watched_nodes.end());
   if (const Member* self = previous.find_member(context_.get_self()); self != nullptr && self->is_leaving) {
@@ -265,25 +275,30 @@ void Membership::notify_removed_nodes(const View& previous) {
   }
   for (const NodeId node : nodes) {
     const Member* member = previous.find_member(node);
-    if (member != nullptr && context_.get_view().find_member(node) == nullptr &&
-        !detector_.is_refusing(node)) {
-      notify_removed_node(node, member->process.address);
+    if (member != nullptr && is_removed(node) && !detector_.is_refusing(node)) {
+      messenger_.reply(Sender{.id = node, .address = member->process.address}, rejection);
     }
   }
 }
 
 void Membership::notify_removed_leavers() {
+  const Rejection rejection = make_removal_rejection();
   for (const RemovedLeaver& leaver : removed_leavers_) {
     if (leaver.expiry_time >= context_.get_time()) {
-      notify_removed_node(leaver.id, leaver.address);
+      messenger_.reply(Sender{.id = leaver.id, .address = leaver.address}, rejection);
     }
   }
 }
 
-void Membership::notify_removed_node(NodeId node, const Address& address) {
-  messenger_.reply(Sender{.id = node, .address = address},
-                   Rejection{.cause = Rejection::Cause::not_member,
-                             .evicted_replicas = context_.get_view().list_evicted_replicas()});
+Rejection Membership::make_removal_rejection() const {
+  Rejection rejection{.cause = Rejection::Cause::not_member,
+                      .evicted_replicas = context_.get_view().list_evicted_replicas()};
+  for (const RemovedLeaver& leaver : removed_leavers_) {
+    if (leaver.expiry_time >= context_.get_time()) {
+      rejection.removed_leavers.push_back(leaver.id);
+    }
+  }
+  return rejection;
 }
 
 }  // namespace lifeline::detail

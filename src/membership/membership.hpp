@@ -80,8 +80,10 @@ class Membership {
   void on_decision(const SharedBytes& delta);
   void on_install(const View& previous, NodeId source);
   Neighborhood update_layers();
-  void notify_removed_nodes(const View& previous);
-  void notify_removed_node(NodeId node, const Address& address);
+  void record_removed_leavers(const View& previous);
+  void notify_removed_nodes(const View& previous, const std::function<bool(NodeId)>& is_removed,
+                            const Rejection& rejection);
+  [[nodiscard]] Rejection make_removal_rejection() const;
 
   MemberContext& context_;
   Messenger& messenger_;

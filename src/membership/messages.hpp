@@ -65,6 +65,9 @@ struct Rejection {
   Cause cause = Cause::outdated_view;
   ProcessNonce nonce = ProcessNonce::none;
   std::set<ProcessNonce> evicted_replicas;  ///< With `not_member`: those of the sender's view (R56).
+  /// With `not_member`: the leavers that the sender's recent decisions have removed. The recipient may be the
+  /// last node that reaches one of them.
+  std::vector<NodeId> removed_leavers;
 };
 
 /// Asks for the views that follow the header's epoch.

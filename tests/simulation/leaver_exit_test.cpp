@@ -73,6 +73,21 @@ TEST_P(LeaverExit, AllItsNeighborsAndVotersLeaveRightAfterTheRemoval) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LeaverExit, OnlyNodesThatTheSameViewRemovesReachIt) {
+  start_run(4);
+  const Process& staying_node = *get_non_voters().front();
+  const ProcessList leavers = get_processes(get_view().voters);
+  const auto are_removed = [this] { return get_view().members.size() == 1; };
+  get_cluster().get_network().add_interceptor([are_removed, source = staying_node.get_endpoint(),
+                                               destination = leavers.back()->get_endpoint()](Packet& packet) {
+    packet.is_dropped |= packet.source == source && packet.destination == destination && are_removed();
+  });
+  get_faults().announce_leaves(leavers);
+  wait_until(are_removed);
+  expect_prompt_exit(*leavers.back());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaverExit, get_scenario_seeds());
 
 }  // namespace

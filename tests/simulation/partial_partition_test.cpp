@@ -331,9 +331,7 @@ TEST_P(PartialPartition, AllNodesLeaveBesideARelayOnSlowLinks) {
 class UninformedLeaver : public PartialPartition {};
 
 TEST_P(UninformedLeaver, ExitsWithinItsNotice) {
-  if (!reclaim_all_but_one_link_endpoint()) {
-    GTEST_SKIP() << "Known issue: a leaver that reaches no remaining member does not learn of its removal";
-  }
+  EXPECT_TRUE(reclaim_all_but_one_link_endpoint());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
