@@ -38,7 +38,9 @@ The last row misses the 2 s before any load. **R79 and R123 stay.**
 
 - **R92 stays,** by reading. It is one condition, and lets a job without a directory survive if its evicted replicas return between 75% and 95% of the notice.
 - **R93 and R160** only protect a final snapshot, which a job without a directory lacks. In the table, their deletion loses no final snapshot, and two fewer runs of the fourth row finish.
-  It has had no sweep of random seeds, so both are still in the code.
+  The table lacks the set-ups for which they were written, though. Without R93, `R93EarlierLeaverDoesNotEndTheFinalSnapshotOfTheOthers` has no final snapshot in 3 of 3 seeds.
+  Without R160, `R160LeaverWithoutReplicasRemainsAsARelay` has none in 18 of 60 seeds, and with it in 0 of 60. Its four fixed seeds had all passed, which hid that.
+  Each deletion would trade about 25 lines for a broken promise. **Both stay.**
 
 ## Not tried
 

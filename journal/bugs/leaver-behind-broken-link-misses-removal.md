@@ -1,4 +1,4 @@
-# A leaver behind a broken link misses its removal (open)
+# A leaver behind a broken link misses its removal
 
 **Found by.** The model that wrote R154, in simulation.
 
@@ -6,6 +6,7 @@
 
 **Cause.** In the traced seed, one view removed the last three leavers. The two that reach the staying node exited at once, so nobody could tell the third.
 
-**Attempt.** R154 keeps the run alive in this case. No fix of the exit was tried: a removed leaver would have to pass its last view on, and it often receives only a rejection.
+**Fix.** A rejection lists the leavers that its sender's recent decisions have removed, and a removed node passes it on to those among its neighbors and co-replicas.
+Sending the view instead would not do, because the rejection of any message can overtake it.
 
-**Test.** `UninformedLeaver.ExitsWithinItsNotice` is an expected failure.
+**Test.** `UninformedLeaver.ExitsWithinItsNotice` had stopped reaching the race, in 199 of 199 seeds. `LeaverExit.OnlyNodesThatTheSameViewRemovesReachIt` forces it: 40 of 40 seeds fail without the fix, and none with it.
