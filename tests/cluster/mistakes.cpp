@@ -200,6 +200,10 @@ OPTIMIZATION(Value get_proven_bound(const State&) const; std::optional<Value> ev
 CONSTRUCTED(BranchAndBound, Solution find_initial_solution();)            // error: `find_initial_solution` must
 CONSTRUCTED(BranchAndBound, Solution find_initial_solution(const State&) const;) // error: `find_initial_solution` must
 CONSTRUCTED(BranchAndBound, Value find_initial_solution() const;)         // error: `find_initial_solution` must
+CONSTRUCTED(BranchAndBound, lifeline::BranchAndBoundOptions<Value> options;) // error: pass the field `options`
+CONSTRUCTED(BranchAndBound, int options;)
+OPTIMIZATION(Value get_bound(const State&);)               // error: `Value get_bound(const State&)`
+OPTIMIZATION(bool make_next_child(State&, State&);)        // error: `Value get_bound(const State&)`
 OPTIMIZATION(double get_display_value(Value);)             // error: `Output get_display_value(Value) const`
 OPTIMIZATION(Value get_proven_bound(const State&);)        // error: `get_proven_bound` must
 OPTIMIZATION(bool evaluate_witness(int) const;)            // error: `evaluate_witness` must

@@ -44,6 +44,10 @@ concept OptimizationSpace =
 
 namespace detail {
 
+template <typename Space>
+concept HasOptionsField =
+    std::same_as<decltype(Space::options), BranchAndBoundOptions<typename Space::Value>>;
+
 /// A braced argument converts like a plain one, except that it forbids narrowing and template parameters.
 template <typename Space, typename State = typename Space::State, typename Value = typename Space::Value>
 concept NarrowsValue =
@@ -72,7 +76,12 @@ template <typename Space>
 class BranchAndBound {
   using SkeletonSpace = detail::SkeletonSpace<Space>;
 
-  static_assert(!detail::check_optimization_space<SkeletonSpace>() || OptimizationSpace<SkeletonSpace>);
+  static_assert(
+      !detail::check_optimization_space<SkeletonSpace>() || OptimizationSpace<SkeletonSpace>,
+      "lifeline: the space needs a numeric `Value`, `static constexpr lifeline::Goal goal`, and const "
+      "members `bool make_next_child(State&, State&)`, `Value get_bound(const State&)`, "
+      "`std::optional<Value> get_value(const State&)` and `get_witness(const State&)`, whose result "
+      "has `operator<`");
   static_assert(!detail::NarrowsValue<SkeletonSpace>,
                 "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
                 "`get_display_value` must "
@@ -102,8 +111,15 @@ class BranchAndBound {
   static constexpr bool has_chunk_bounds = true;
   static constexpr bool has_keyed_states = detail::HasKeys<SkeletonSpace>;
 
+  explicit BranchAndBound(Space space) : BranchAndBound(std::move(space), Options{}) {
+    static_assert(
+        !detail::HasOptionsField<Space>,
+        "lifeline: pass the field `options` to the skeleton, as in `BranchAndBound(*this, options)`; "
+        "otherwise options such as --best have no effect");
+  }
+
   /// Throws InputError for invalid `options`.
-  explicit BranchAndBound(Space space, Options options = {})
+  explicit BranchAndBound(Space space, Options options)
       : space_(std::move(space)), options_(std::move(options)) {
     detail::check_initial_solution_member<SkeletonSpace>();
     options_.check_values();

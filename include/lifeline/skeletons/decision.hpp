@@ -45,7 +45,9 @@ struct ForwardedTree<Space> {
 /// The optimization in which every solution has the value 1.
 template <typename UserSpace, typename Space = SkeletonSpace<UserSpace>>
 struct DecisionAdapter : ForwardedTree<Space> {
-  static_assert(!check_tree<Space>() || DecisionSpace<Space>);
+  static_assert(!check_tree<Space>() || DecisionSpace<Space>,
+                "lifeline: the space needs const members `bool make_next_child(State&, State&)`, "
+                "`bool is_solution(const State&)` and `get_witness(const State&)`");
 
   using ForwardedTree<Space>::space;
   using State = typename Space::State;
