@@ -78,12 +78,14 @@ CLI::Option* add_flag_option(CLI::App& command, const std::string& name, const s
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, const std::string& help,
                                  Duration& target, Duration unit, double minimum) {
-  return add_parsed_option(command, name, "TIME", fmt::format("{} (default: {})", help, target / unit),
-                           [=, &target](const std::string& text) {
-                             const auto count = parse_number<double>(
-                                 text, minimum, static_cast<double>(max_option_duration / unit));
-                             target = Duration(std::llround(count * static_cast<double>(unit.count())));
-                           });
+  const bool is_unset = target == Duration{} && minimum > 0;
+  return add_parsed_option(
+      command, name, "TIME", is_unset ? help : fmt::format("{} (default: {})", help, target / unit),
+      [=, &target](const std::string& text) {
+        const auto count =
+            parse_number<double>(text, minimum, static_cast<double>(max_option_duration / unit));
+        target = Duration(std::llround(count * static_cast<double>(unit.count())));
+      });
 }
 
 CLI::Option* add_token_option(CLI::App& command, std::optional<std::string>& token) {

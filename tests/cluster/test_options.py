@@ -126,3 +126,9 @@ def test_options_of_submit(cluster):
     wait_until(lambda: slurm.read_state()["active_count"] == 1, "the submission")
     slurm.stop_submitters()
     assert "--workers=1" in slurm.read_state()["sbatch_command"]
+
+
+def test_help_shows_no_default_that_the_option_refuses(cluster):
+    help_text = cluster.run_process("lifeline-uts", "run", "--help").read_stdout()
+    assert "(default: 2000)" in help_text
+    assert "default" not in re.search(r"--time-limit-s .*", help_text)[0]
