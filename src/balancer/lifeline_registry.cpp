@@ -31,7 +31,9 @@ bool LifelineRegistry::expire_registrations(Duration interval) {
 }
 
 void LifelineRegistry::register_demand(std::uint8_t hop_count, Duration interval) {
-  for (const NodeId lifeline : lifelines_) {
+  auto order = lifelines_;
+  if (getenv("JOLD") && !has_transfer_) std::ranges::sort(order);
+  for (const NodeId lifeline : order) {
     if (const auto entry = hop_counts_.find(lifeline);
         entry != hop_counts_.end() && entry->second <= hop_count) {
       continue;

@@ -24,11 +24,12 @@ class LifelineRegistry {
   void register_demand(std::uint8_t hop_count, Duration interval);
 
   /// A transfer answers all requests that its sender keeps.
-  void record_transfer(NodeId sender) { hop_counts_.erase(sender); }
+  void record_transfer(NodeId sender) { has_transfer_ = true; hop_counts_.erase(sender); }
 
   void clear_registrations() { hop_counts_.clear(); }
 
  private:
+  bool has_transfer_ = false;
   MemberContext& context_;
   Messenger& messenger_;
   std::vector<NodeId> lifelines_;

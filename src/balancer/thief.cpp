@@ -185,7 +185,7 @@ void Thief::poll_waiting() {
     attempt_count = settings.random_steal_count;
   }
   // One lifeline at a time, since one answer is enough.
-  lifelines_.register_demand(0, is_joiner ? Duration{} : steal_latency_);
+  lifelines_.register_demand(0, is_joiner && !getenv("JONE") && !getenv("JOLD") ? Duration{} : steal_latency_);
   if (attempt_count > 0) {
     state_ = Stealing{.remaining_attempt_count = attempt_count};
     context_.wake_at(context_.get_time());
