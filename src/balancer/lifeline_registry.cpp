@@ -31,9 +31,11 @@ bool LifelineRegistry::expire_registrations(Duration interval) {
 }
 
 void LifelineRegistry::register_demand(std::uint8_t hop_count, Duration interval) {
-  auto order = lifelines_;
-  if (getenv("JOLD") && !has_transfer_) std::ranges::sort(order);
-  for (const NodeId lifeline : order) {
+  std::vector<NodeId> lifelines = lifelines_;
+  if (!has_received_transfer_) {
+    std::ranges::sort(lifelines);  // Nodes join in bursts, and the newer ones have no tasks either.
+  }
+  for (const NodeId lifeline : lifelines) {
     if (const auto entry = hop_counts_.find(lifeline);
         entry != hop_counts_.end() && entry->second <= hop_count) {
       continue;
@@ -47,6 +49,11 @@ void LifelineRegistry::register_demand(std::uint8_t hop_count, Duration interval
     hop_counts_[lifeline] = hop_count;
     messenger_.send(lifeline, StealRequest{.is_lifeline = true, .hop_count = hop_count});
   }
+}
+
+void LifelineRegistry::record_transfer(NodeId sender) {
+  has_received_transfer_ = true;
+  hop_counts_.erase(sender);
 }
 
 }  // namespace lifeline::detail

@@ -45,7 +45,6 @@ class Thief {
   /// Follows on_view() if the view begins a phase. All requests and registrations lapse.
   void await_share(bool has_single_task);
 
-  void extend_scatter() { scatter_deadline_ = context_.get_time() + std::chrono::milliseconds(80); }
   /// Until this time, nodes pass on shares of the phase without a request.
   [[nodiscard]] Time get_scatter_deadline() const { return scatter_deadline_; }
 

@@ -22,15 +22,6 @@ Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks,
 
 void Victim::on_view() {
   requested_worker_count_.reset();
-  if (getenv("JS")) {
-    const View& view = context_.get_view();
-    const NodeId last = last_id_ == NodeId::none ? context_.get_self() : last_id_;
-    for (NodeId target : get_scatter_targets(view, context_.get_self())) {
-      if (target > last) { scatter_targets_.push_back(target); own_thief_.extend_scatter(); }
-    }
-    if (last_id_ == NodeId::none && view.epoch > 1) own_thief_.await_share(false);
-    last_id_ = view.last_node_id;
-  }
   std::erase_if(thieves_, [&](const WaitingThief& thief) {
     const Member* member = context_.get_view().find_member(thief.node);
     return member == nullptr || member->task_shard != thief.shard;
@@ -170,7 +161,7 @@ void Victim::serve_thieves(std::uint64_t pending_size) {
     std::vector<Chunk> chunks =
         workers_.withdraw_chunks({.thief_worker_count = thief.worker_count,
                                   .waiting_worker_count = waiting_worker_count,
-                                  .target_size = surplus / (thief.is_scatter_target || (getenv("JHALF") && thief.relay_time != never) ? 2 : share_divisor)});
+                                  .target_size = surplus / (thief.is_scatter_target ? 2 : share_divisor)});
     if (chunks.empty()) {
       break;
     }

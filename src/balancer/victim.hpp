@@ -63,7 +63,6 @@ class Victim {
   Thief& own_thief_;
   std::vector<WaitingThief> thieves_;    ///< Within one hop count, in order of arrival.
   std::vector<NodeId> scatter_targets_;  ///< Those that are not yet in `thieves_`.
-  NodeId last_id_ = NodeId::none;
   Epoch phase_epoch_ = 0;                ///< Of begin_scatter().
   Time serve_time_ = never;  ///< While chunks are collected for the thieves, the time to stop that.
   /// The argument of Workers::request_chunks. Empty if a reset of the workers may have cancelled it.
