@@ -31,11 +31,7 @@ bool LifelineRegistry::expire_registrations(Duration interval) {
 }
 
 void LifelineRegistry::register_demand(std::uint8_t hop_count, Duration interval) {
-  std::vector<NodeId> lifelines = lifelines_;
-  if (!has_received_transfer_) {
-    std::ranges::sort(lifelines);  // Nodes join in bursts, and the newer ones have no tasks either.
-  }
-  for (const NodeId lifeline : lifelines) {
+  for (const NodeId lifeline : lifelines_) {
     if (const auto entry = hop_counts_.find(lifeline);
         entry != hop_counts_.end() && entry->second <= hop_count) {
       continue;
@@ -49,11 +45,6 @@ void LifelineRegistry::register_demand(std::uint8_t hop_count, Duration interval
     hop_counts_[lifeline] = hop_count;
     messenger_.send(lifeline, StealRequest{.is_lifeline = true, .hop_count = hop_count});
   }
-}
-
-void LifelineRegistry::record_transfer(NodeId sender) {
-  has_received_transfer_ = true;
-  hop_counts_.erase(sender);
 }
 
 }  // namespace lifeline::detail

@@ -20,12 +20,11 @@ class LifelineRegistry {
   /// that has just happened, except for the first time.
   bool expire_registrations(Duration interval);
 
-  /// Registers on the lifelines that keep no request with at most `hop_count`, one per `interval`. Until
-  /// its first transfer, a node starts with the oldest member among them.
+  /// Registers on the lifelines that keep no request with at most `hop_count`, one per `interval`.
   void register_demand(std::uint8_t hop_count, Duration interval);
 
   /// A transfer answers all requests that its sender keeps.
-  void record_transfer(NodeId sender);
+  void record_transfer(NodeId sender) { hop_counts_.erase(sender); }
 
   void clear_registrations() { hop_counts_.clear(); }
 
@@ -36,7 +35,6 @@ class LifelineRegistry {
   std::map<NodeId, std::uint8_t> hop_counts_;  ///< Of the registrations.
   Time expiry_time_{};
   Time next_registration_time_{};
-  bool has_received_transfer_ = false;
 };
 
 }  // namespace lifeline::detail

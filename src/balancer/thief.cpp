@@ -184,8 +184,8 @@ void Thief::poll_waiting() {
     --joiner_retry_count_;
     attempt_count = settings.random_steal_count;
   }
-  // One lifeline at a time, since one transfer is enough, and each further one leaves its victim short.
-  lifelines_.register_demand(0, steal_latency_);
+  // One lifeline at a time, since one answer is enough.
+  lifelines_.register_demand(0, is_joiner ? Duration{} : steal_latency_);
   if (attempt_count > 0) {
     state_ = Stealing{.remaining_attempt_count = attempt_count};
     context_.wake_at(context_.get_time());

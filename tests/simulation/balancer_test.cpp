@@ -3,7 +3,6 @@
 #include "membership/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
-#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -51,30 +50,6 @@ TEST_P(Balancer, SlowTransferCausesNoFurtherRequest) {
     return packet.source == request.source && packet.get_type() == MessageType::steal_request;
   };
   EXPECT_THROW(wait_for_packet(is_further_request, 11ms), std::runtime_error);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
-TEST_P(Balancer, JoinerFirstAsksOnlyItsOldestLifeline) {
-  constexpr std::uint32_t node_count = 4;
-  start_run(node_count);
-  // The recipients of each node's requests, by their send time.
-  const auto victims = std::make_shared<std::map<NodeId, std::map<Time, std::vector<NodeId>>>>();
-  get_cluster().get_network().add_interceptor([this, victims](const Packet& packet) {
-    if (packet.get_type() == MessageType::steal_request) {
-      const MessageHeader header = read_header(packet);
-      (*victims)[header.sender][get_cluster().get_time()].push_back(header.recipient);
-    }
-  });
-  ProcessList joiners(std::size_t{3} * node_count);
-  for (Process*& joiner : joiners) {
-    joiner = &get_cluster().start_process();
-  }
-  for (const Process* joiner : joiners) {
-    wait_until([&] { return joiner->get_history().all_workers_busy_time != never; });
-    const NodeId id = joiner->get_id();
-    const NodeId oldest_lifeline = std::ranges::min(get_lifelines(get_view(), id, LifelineGraph::hypercube));
-    EXPECT_EQ(victims->at(id).begin()->second, std::vector{oldest_lifeline});
-  }
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
