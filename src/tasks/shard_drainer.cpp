@@ -25,17 +25,25 @@ bool ShardDrainer::is_leaving() const {
   return context_.get_view().find_member(context_.get_self())->is_leaving;
 }
 
+bool ShardDrainer::keeps_contents(const Primary& primary) const {
+  return is_leaving() && !inherited_shards_.contains(primary.get_config().id);
+}
+
 bool ShardDrainer::must_move_result(const Primary& primary) const {
   const View& view = context_.get_view();
   return primary.get_config().owner == NodeId::none && !view.slots.empty() && !view.is_phase_complete &&
-         !is_leaving() && get_task_machine(primary).get_result().has_value(view.phase.index);
+         !keeps_contents(primary) && get_task_machine(primary).get_result().has_value(view.phase.index);
 }
 
 void ShardDrainer::poll(const Primary* own_shard) {
   if (move_ && (!is_valid(*move_) || send_fragments(*move_))) {
     move_.reset();
   }
+  std::erase_if(inherited_shards_, [this](ShardId id) { return context_.get_view().is_shard_deleted(id); });
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
+    if (primary->get_config().is_retiring() && !is_leaving()) {
+      inherited_shards_.insert(primary->get_config().id);
+    }
     if (primary->get_config().owner != NodeId::none || !primary->is_serving() ||
         context_.get_view().slots.empty()) {
       continue;
@@ -66,7 +74,7 @@ ShardId ShardDrainer::choose_target(const Primary* own_shard) {
 
 void ShardDrainer::send_chunks(Primary& source, ShardId target) {
   const std::map<ChunkId, Chunk>& chunks = get_task_machine(source).get_chunks();
-  if (is_leaving()) {
+  if (keeps_contents(source)) {
     if (partly_drained_shards_.insert(source.get_config().id).second) {
       source.submit_command(
           encode(Checkpoint{.transfers = {{.target = target, .chunks = {chunks.begin()->first}}}}),

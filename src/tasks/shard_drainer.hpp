@@ -30,6 +30,8 @@ class ShardDrainer {
  private:
   /// R31: a leaver that is still a primary keeps the contents, which would otherwise collect on the nodes
   /// whose notice comes last. It sends one chunk of each shard, so that the staying nodes have work.
+  /// A drain that precedes the notice continues, or each leaver in turn could delay the shard's retirement.
+  [[nodiscard]] bool keeps_contents(const Primary& primary) const;
   [[nodiscard]] bool is_leaving() const;
 
   /// A node moves one result at a time, which bounds the memory for encodings and fragments.
@@ -47,6 +49,7 @@ class ShardDrainer {
 
   MemberContext& context_;
   Replication& replication_;
+  std::set<ShardId> inherited_shards_;  ///< The retiring ones whose primary this node was before its notice.
   std::set<ShardId> partly_drained_shards_;  ///< Those of which this node has sent a chunk as a leaver.
   std::optional<ResultMove> move_;
 };

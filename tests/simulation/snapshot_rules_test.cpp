@@ -380,10 +380,7 @@ TEST_P(SnapshotRules, NoticeAfterTheRetentionPeriodDelaysNoRetirement) {
 
 TEST_P(SnapshotRules, NoticeAtTheEndOfTheRetentionPeriodDelaysNoRetirement) {
   // The notice reaches the coordinator just after the view that ends the previous leaver's retention of 1 s.
-  const std::string failure = replace_successors(1s + 200us);
-  SCOPED_TRACE(failure);
-  expect_known_issue(failure.starts_with("shard count: retiring shard"),
-                     "a leaver retains the shard that it has just inherited for another second");
+  EXPECT_EQ(replace_successors(1s + 200us), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRules, get_scenario_seeds());
