@@ -3,6 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <future>
+#include <thread>
+
+#include "os/console.hpp"
 #include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
@@ -17,17 +21,34 @@ std::string compute_directory_fingerprint(const JobDirectory& directory) {
   return fmt::format("{} {}", read_inode_number(directory.get_path()), path.string());
 }
 
+/// Whether `recorded_path` leads to another directory than `path`, which has just answered. If it does not
+/// answer, it is therefore on another file system.
+bool is_other_directory(const std::filesystem::path& recorded_path, const std::filesystem::path& path) {
+  constexpr auto probe_timeout = std::chrono::seconds(3);
+  std::packaged_task probe([recorded_path, path] {
+    return try_read_status(recorded_path) && !are_same_file(recorded_path, path);
+  });
+  std::future<bool> answer = probe.get_future();
+  std::thread(std::move(probe)).detach();
+  if (answer.wait_for(probe_timeout) == std::future_status::ready) {
+    return answer.get();
+  }
+  print_diagnostic(
+      fmt::format("{} has not answered within {} s, so {} counts as a copy of that job directory",
+                  recorded_path.string(), probe_timeout.count(), path.string()));
+  return true;
+}
+
 }  // namespace
 
 bool is_original_directory(const JobDirectory& directory, const JobDescription& description) {
   const std::string& recorded = description.directory_fingerprint;
-  const std::string inode_prefix = fmt::format("{} ", read_inode_number(directory.get_path()));
-  if (!recorded.starts_with(inode_prefix)) {
-    return false;
-  }
+  const std::string current = compute_directory_fingerprint(directory);
+  const std::string inode_prefix = current.substr(0, current.find(' ') + 1);
   // A block-level clone has the inode numbers of its original, which is then still at the recorded path.
-  const std::filesystem::path recorded_path = recorded.substr(inode_prefix.size());
-  return !try_read_status(recorded_path) || are_same_file(recorded_path, directory.get_path());
+  return recorded == current ||
+         (recorded.starts_with(inode_prefix) &&
+          !is_other_directory(recorded.substr(inode_prefix.size()), directory.get_path()));
 }
 
 std::filesystem::path get_seed_member_flag_path(const JobDirectory& directory, std::uint32_t run_number) {

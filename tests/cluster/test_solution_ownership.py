@@ -131,6 +131,19 @@ def test_copy_needs_no_access_to_the_original(cluster, copy_kind):
     copy.assert_resumed()
 
 
+def test_node_on_a_clone_does_not_wait_for_the_file_system_of_the_original(cluster):
+    """Like a block-level clone, a rename gives the same inode numbers under another path."""
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libforbidden-stat.so'}"]
+    original = make_saved_project(cluster)
+    original_id = json.loads((original.job_directory / "job.json").read_text())["job_id"]
+    clone = Project(cluster, shutil.move(original.directory, cluster.directory / "clone"))
+    cluster.command_prefix += [f"FORBIDDEN_PATH={original.directory}", "STALL_FORBIDDEN_STAT=1"]
+    process = clone.resume_job("--nodes", 2)
+    clone.assert_exact_answer(process)
+    assert f"{original.job_directory} has not answered" in process.read_stderr()
+    assert json.loads((clone.job_directory / "job.json").read_text())["job_id"] != original_id
+
+
 def test_damaged_file_of_a_copy_fails_the_check_beside_an_intact_original(cluster):
     project = make_saved_project(cluster, 1)
     project.assert_resumed()
