@@ -97,7 +97,7 @@ void ChildProcesses::signal_child(std::uint32_t instance_number, int signal_numb
   if (entry != children_.end()) {
     ChildProcess& child = entry->second;
     const std::uint64_t unix_time_ns = get_unix_time_ns();
-    ::kill(child.pid, signal_number);
+    send_signal(child.pid, signal_number);
     child.is_killed |= signal_number == SIGKILL;
     child.is_leaving |= signal_number == SIGTERM;
     record_event(child, event, unix_time_ns);

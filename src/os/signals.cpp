@@ -29,6 +29,9 @@ std::vector<int> list_handled_signals() {
 /// One request can arrive as several signals: `timeout` signals its child, and then its process group.
 constexpr Duration min_interrupt_interval = std::chrono::milliseconds(250);
 
+/// The value of a queued signal that forwards the expiry of the time limit.
+constexpr int time_limit_tag = 1;
+
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
 std::atomic<bool> is_time_limit_reached = false;
@@ -76,8 +79,13 @@ void on_signal(int signal_number) {
 
 void install_handler(int signal_number) {
   struct sigaction action{};
-  action.sa_handler = on_signal;
-  action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
+  action.sa_sigaction = [](int number, siginfo_t* info, void* /*context*/) {
+    if (info != nullptr && info->si_code == SI_QUEUE && info->si_value.sival_int == time_limit_tag) {
+      is_time_limit_reached = true;
+    }
+    on_signal(number);
+  };
+  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NOCLDSTOP;
   replace_signal_action(signal_number, action);
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -169,6 +177,14 @@ void set_time_limit(Time deadline) {
 
 bool has_reached_time_limit() {
   return is_time_limit_reached;
+}
+
+void send_signal(pid_t pid, int signal_number) {
+  if (signal_number == SIGINT && is_time_limit_reached) {
+    ::sigqueue(pid, signal_number, {.sival_int = time_limit_tag});
+  } else {
+    ::kill(pid, signal_number);
+  }
 }
 
 Time get_notice_time() {

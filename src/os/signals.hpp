@@ -41,6 +41,9 @@ void set_time_limit(Time deadline);
 bool has_reached_time_limit();
 inline constexpr const char* time_limit_cause = "--time-limit-s has expired";
 
+/// Like kill(). After the time limit, a SIGINT makes has_reached_time_limit() true in its receiver too.
+void send_signal(pid_t pid, int signal_number);
+
 /// The monotonic time of the first request to leave, or `never`.
 Time get_notice_time();
 

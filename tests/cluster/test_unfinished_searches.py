@@ -60,6 +60,7 @@ def test_time_limits_suspend_a_job_that_resumes_exactly(cluster):
         process = cluster.start_launcher(*options, "--time-limit-s", f"{time_limit_s:.3f}")
         assert process.wait_for_exit() == (0 if cluster.has_ended() else 75)
         statuses.append(json.loads(process.read_stdout()))
+        assert "interrupted" not in process.read_stderr()
     document = statuses.pop()
     assert [solution["witness"] for solution in document["result"]["solutions"]] == [2048, 2047, 2049]
     assert document["statistics"]["task_count"] == 2 * LEAF_COUNT - 1
