@@ -33,6 +33,9 @@ struct ProcessInfo {
   bool has_shared_directory = true;
   /// The resident size that the process can reach before it may be killed, as measured before it joined.
   std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
+  /// What `ulimit -d` and `ulimit -v` leave beside thread stacks. It is a lower bound, so it limits the
+  /// placement of replicas, but keeps no snapshot from being loaded.
+  std::uint64_t heap_limit_bytes = unlimited_memory_bytes;
   Duration leave_timeout{};  ///< The time from a notice until the process must have exited.
   bool has_notice = false;   ///< R152: its notice preceded its join request.
 

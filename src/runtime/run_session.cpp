@@ -13,6 +13,7 @@
 #include "program/mapped_files.hpp"
 #include "runtime/listen_address.hpp"
 #include "wire/invariant.hpp"
+#include "wire/thread_reserve.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -170,19 +171,21 @@ DiskClientLog::Callbacks RunSession::make_log_callbacks() {
 
 NodeOptions RunSession::make_node_options() const {
   const NodeSettings& settings = context_->get_settings();
-  return {.process = {.nonce = nonce_,
-                      .address = address_,
-                      .pid = static_cast<std::uint32_t>(::getpid()),
-                      .worker_count = settings.worker_count,
-                      .host = get_host_name(),
-                      .failure_domain = settings.failure_domain,
-                      .has_shared_directory = settings.has_shared_directory(),
-                      .memory_limit_bytes = std::min<std::uint64_t>(
-                          get_resident_bytes() + read_available_bytes(), unlimited_memory_bytes)},
-          .fingerprints = context_->get_fingerprints(),
-          .random_seed = generate_random_number(),
-          .leave_timeout = settings.leave_timeout,
-          .join_timeout = settings.join_timeout};
+  return {
+      .process = {.nonce = nonce_,
+                  .address = address_,
+                  .pid = static_cast<std::uint32_t>(::getpid()),
+                  .worker_count = settings.worker_count,
+                  .host = get_host_name(),
+                  .failure_domain = settings.failure_domain,
+                  .has_shared_directory = settings.has_shared_directory(),
+                  .memory_limit_bytes = std::min<std::uint64_t>(get_resident_bytes() + read_available_bytes(),
+                                                                unlimited_memory_bytes),
+                  .heap_limit_bytes = std::min<std::uint64_t>(estimate_heap_limit(), unlimited_memory_bytes)},
+      .fingerprints = context_->get_fingerprints(),
+      .random_seed = generate_random_number(),
+      .leave_timeout = settings.leave_timeout,
+      .join_timeout = settings.join_timeout};
 }
 
 bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state,

@@ -31,10 +31,13 @@ struct MemoryUsage {
 };
 
 /// In a small process, the program, its threads and its connections need more than a share of the limit.
+/// The heap limit also counts mappings that are not resident, and even a transient excess ends the process.
 inline MemoryUsage make_memory_usage(const ProcessInfo& process) {
   constexpr std::uint64_t base_bytes = std::uint64_t{64} << 20U;
   const std::uint64_t limit = process.memory_limit_bytes;
-  return {.limit_bytes = std::min(limit, (limit - std::min(limit, base_bytes)) / 3 * 4)};
+  const std::uint64_t heap_limit = process.heap_limit_bytes;
+  return {.limit_bytes = std::min({limit, (limit - std::min(limit, base_bytes)) / 3 * 4,
+                                   heap_limit - std::min(heap_limit / 2, 4 * base_bytes)})};
 }
 
 }  // namespace lifeline::detail

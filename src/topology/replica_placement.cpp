@@ -357,7 +357,8 @@ class TargetSelector {
     }
     // Redundancy is given up only to save a node that is much smaller than another replica.
     const auto get_limit = [](const Candidate* candidate) {
-      return candidate->member->process.memory_limit_bytes;
+      const ProcessInfo& process = candidate->member->process;
+      return std::min(process.memory_limit_bytes, process.heap_limit_bytes);
     };
     const Candidate* replica = find_least_loaded(shard, [&](const Candidate& other) {
       return shard.has_replica(other.id) && !contains(target, &other) &&

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from processes import wait_until
+from processes import poll_condition, wait_until
 
 LIMIT_MIB = 200
 
@@ -177,6 +177,18 @@ def test_nodes_with_a_data_limit_tolerate_crashes_and_resume(cluster):
         cluster.signal_nodes(nodes[:1], signal.SIGINT)
         for node in nodes:
             node.assert_exit_code(75)
+
+
+@pytest.mark.parametrize("resource, limit_mib", [("data", 192), ("as", 448)])
+def test_joiners_with_a_mapping_limit_get_only_the_replicas_that_fit(cluster, resource, limit_mib):
+    cluster.program = "shared-state-search"
+    cluster.start_busy_nodes(1, "--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000)
+    cluster.wait_for_status(lambda status: status["nodes"][0]["object_count"] == 3000, "a table of 300 MB")
+    cluster.command_prefix = ["prlimit", f"--{resource}={limit_mib << 20}", f"--stack={8 << 20}", "--core=0"]
+    joiners = cluster.start_nodes(2, worker_count=2)
+    errors = poll_condition(lambda: [node.read_stderr() for node in joiners if not node.is_running()], 10)
+    assert not errors
+    cluster.kill_processes()
 
 
 def test_snapshot_of_half_of_the_data_limit_resumes(cluster):

@@ -1,9 +1,6 @@
 """The memory of a node fits its limit."""
 
-import pytest
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
-
-from processes import poll_condition
 
 
 @mark_known_issue("the memory of the requests in transit has no bound that follows the limit", False)
@@ -22,17 +19,3 @@ def test_table_that_is_filled_at_full_speed_fits_while_nodes_join(cluster):
     peak_mib = max(node.read_peak_memory_mib() for node in nodes)
     assert peak_mib < 1.5 * limit_mib, "the updates are not paced"
     assert_promise(peak_mib < limit_mib, f"a node takes {peak_mib:.0f} MiB")
-
-
-@mark_known_issue("the placement of replicas ignores `ulimit -d` and `ulimit -v`", False)
-@pytest.mark.parametrize("resource, limit_mib", [("data", 192), ("as", 448)])
-def test_joiners_with_a_mapping_limit_get_only_the_replicas_that_fit(cluster, resource, limit_mib):
-    """Without the trigger, the joiners also have a limit on resident memory, which placement reads."""
-    cluster.program = "shared-state-search"
-    cluster.start_busy_nodes(1, "--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000)
-    cluster.wait_for_status(lambda status: status["nodes"][0]["object_count"] == 3000, "a table of 300 MB")
-    cluster.command_prefix = ["prlimit", f"--{resource}={limit_mib << 20}", f"--stack={8 << 20}", "--core=0"]
-    cluster.command_prefix += [] if HAS_TRIGGER else [f"--rss={64 << 20}"]
-    joiners = cluster.start_nodes(2, worker_count=2)
-    errors = poll_condition(lambda: [node.read_stderr() for node in joiners if not node.is_running()], 10)
-    assert_promise(not errors, f"a joiner has exited: {errors}")
