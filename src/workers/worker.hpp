@@ -62,7 +62,8 @@ class Worker final : private WaitListener {
   void run_batch(std::uint32_t signal);
   void publish_bag(NextStep next_step);
   Publication start_publication();
-  std::optional<Bytes> take_completed_updates();
+  /// Returns the deferred updates of the completed tasks, or nothing if they must not be published.
+  std::optional<Bytes> prepare_inspected_publication(const RunningTask& running_task);
 
   /// Returns the time since the previous call.
   WorkerClock::duration advance_time();
