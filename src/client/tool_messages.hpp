@@ -48,6 +48,8 @@ struct RunSummary {
   std::string program_fingerprint;
   std::string problem_fingerprint;
   bool has_directory_member = true;  ///< Some member has the shared job directory.
+  SnapshotId saved_snapshot = 0;
+  Duration snapshot_age{};  ///< Of `saved_snapshot`.
 };
 
 struct SummaryRequest {

@@ -97,7 +97,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .solution_store = &context.get_solution_store(),
              .poll_search_construction =
                  [&context] { return context.get_search_constructor().poll_construction(); }}),
-      tool_server_(node_, transport_, context, crash_counter_, nonce_),
+      tool_server_(node_, transport_, context, crash_counter_, snapshot_age_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
@@ -400,6 +400,7 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   if (run_watch_ && node_.get_id() != NodeId::none) {
     run_watch_->get_start_watch().on_writer_answer();
   }
+  snapshot_age_.on_summary(*summary);
   prober_.on_reply(source, summary);
   if (!run_watch_ && is_reported_end(*summary)) {
     end_session(SessionEnd::Reason::end_reported, {}, *summary);

@@ -124,10 +124,11 @@ class RunSession final : public Session, private Environment {
   CpuMeter cpu_meter_;
   Node node_;
   CrashCounter crash_counter_{node_};
+  SnapshotAge snapshot_age_{node_};
   ToolServer tool_server_;
   MemoryAlerts memory_alerts_;
   HeapTrimmer heap_trimmer_;
-  SnapshotMonitor snapshot_monitor_{node_, *context_};
+  SnapshotMonitor snapshot_monitor_{node_, snapshot_age_, *context_};
   ContactProber prober_;
   std::optional<RunWatch> run_watch_;  ///< Present if the process has the shared job directory.
   ResultExchange result_exchange_;

@@ -29,7 +29,7 @@ bool SnapshotMonitor::is_speaker(const View& view) const {
 
 SnapshotMonitor::Warning SnapshotMonitor::find_warning(const View& view) const {
   const JobSettings& settings = node_->get_job()->settings;
-  const Duration age = node_->get_snapshot_age();
+  const Duration age = age_->get_duration();
   const std::optional<SnapshotProblem> problem = find_snapshot_problem(view, settings, age);
   const std::string age_text = format_duration(to_seconds(age));
   if (view.recovery.suspension && !view.recovery.suspension->may_continue &&

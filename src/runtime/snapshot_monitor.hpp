@@ -5,6 +5,7 @@
 
 #include "client/snapshot_health.hpp"
 #include "runtime/node_context.hpp"
+#include "runtime/snapshot_age.hpp"
 
 namespace lifeline::detail {
 
@@ -12,7 +13,8 @@ namespace lifeline::detail {
 /// job, and an interrupted node also for itself, since its terminal may be the only one that is watched.
 class SnapshotMonitor {
  public:
-  SnapshotMonitor(const Node& node, NodeContext& context) : node_(&node), context_(&context) {}
+  SnapshotMonitor(const Node& node, const SnapshotAge& age, NodeContext& context)
+      : node_(&node), age_(&age), context_(&context) {}
 
   /// Requires that the node is a member. Returns the time of the next call.
   Time poll(Time now);
@@ -29,6 +31,7 @@ class SnapshotMonitor {
   [[nodiscard]] Warning find_warning(const View& view) const;
 
   const Node* node_;
+  const SnapshotAge* age_;
   NodeContext* context_;
   Topic observed_topic_ = Topic::none;
   Topic reported_topic_ = Topic::none;

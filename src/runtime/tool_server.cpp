@@ -22,11 +22,12 @@ bool needs_stored_result(const RunOutcome& outcome) {
 }  // namespace
 
 ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashCounter& crash_counter,
-                       ProcessNonce nonce)
+                       const SnapshotAge& snapshot_age, ProcessNonce nonce)
     : node_(&node),
       transport_(&transport),
       context_(&context),
       crash_counter_(&crash_counter),
+      snapshot_age_(&snapshot_age),
       nonce_(nonce),
       random_generator_(generate_random_number()),
       proposal_strand_(get_thread_pool()) {}
@@ -225,7 +226,9 @@ RunSummary ToolServer::make_summary() {
                                                       : sample_contacts(*view, random_generator_),
                      .program_fingerprint = job.fingerprints.program,
                      .problem_fingerprint = job.fingerprints.problem,
-                     .has_directory_member = has_writer};
+                     .has_directory_member = has_writer,
+                     .saved_snapshot = view->recovery.saved_snapshot,
+                     .snapshot_age = snapshot_age_->get_duration()};
   if (needs_stored_result(view->outcome)) {
     summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
   } else if (is_final_state(view->outcome.state)) {
@@ -239,7 +242,9 @@ RunSummary ToolServer::make_summary() {
 }
 
 MemberReport ToolServer::make_member_report(const StatusRequest& request) const {
-  return {.node = node_->get_status(),
+  NodeStatus status = node_->get_status();
+  status.snapshot_age = snapshot_age_->get_duration();
+  return {.node = std::move(status),
           .remaining_task_count = request.estimates_progress
                                       ? context_->get_progress_sampler().request_estimate(*node_)
                                       : std::nullopt};

@@ -8,6 +8,7 @@
 #include "os/backoff.hpp"
 #include "runtime/crash_counter.hpp"
 #include "runtime/node_context.hpp"
+#include "runtime/snapshot_age.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {
@@ -16,7 +17,7 @@ namespace lifeline::detail {
 class ToolServer {
  public:
   ToolServer(Node& node, Transport& transport, NodeContext& context, CrashCounter& crash_counter,
-             ProcessNonce nonce);
+             const SnapshotAge& snapshot_age, ProcessNonce nonce);
 
   /// Throws DecodeError if `body` is malformed or the type is unknown.
   void on_request(const Address& source, const ToolHeader& header, BytesView body);
@@ -57,6 +58,7 @@ class ToolServer {
   Transport* transport_;
   NodeContext* context_;
   CrashCounter* crash_counter_;
+  const SnapshotAge* snapshot_age_;
   ProcessNonce nonce_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.

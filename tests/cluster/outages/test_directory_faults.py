@@ -191,6 +191,21 @@ def test_run_without_its_directory_answers_no_client_after_a_restart(
     cluster.kill_processes()
 
 
+def test_snapshot_age_continues_after_all_members_are_replaced(cluster, search, faults):
+    nodes = search.start_job(1)
+    cluster.run_tool("snapshot").assert_exit_code(0)
+    (faults / "fail-manifest").touch()
+    start_time = time.monotonic()
+    time.sleep(1)
+    for _ in range(2):
+        leavers, nodes = nodes, cluster.start_busy_nodes(1)
+        cluster.remove_nodes(leavers)
+    min_age_s = time.monotonic() - start_time - 0.9  # The time of a summary in transit is not counted.
+    status = cluster.get_status()
+    assert status["latest_snapshot"] == 1 and status["snapshot_age_seconds"] > min_age_s
+    cluster.kill_processes()
+
+
 @mark_known_issue("a full file system with copy-on-write refuses each refresh of the contact file", True)
 def test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left(cluster, search, faults):
     (old_node,) = search.start_job(1)
