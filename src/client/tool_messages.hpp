@@ -41,6 +41,7 @@ struct ToolHeader {
 struct RunSummary {
   std::uint32_t run_number = 0;
   std::uint64_t run_nonce = 0;
+  RunId run_id = RunId::none;
   std::vector<Address> contacts;          ///< A random sample of the members.
   std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
   std::optional<RunEnd> run_end;

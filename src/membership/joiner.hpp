@@ -30,6 +30,9 @@ class Joiner {
   /// R152: the further requests say that this process has its notice.
   void announce_notice() { request_.process.has_notice = true; }
 
+  /// No other run admits the process from now on.
+  void restrict_to_run(RunId run_id) { run_id_ = run_id; }
+
   void set_contacts(std::vector<Address> contacts);
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);

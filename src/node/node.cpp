@@ -13,11 +13,14 @@ void Node::found_run(RunId run_id, JobDefinition job, RestoredState state) {
   lifecycle_->found_run(run_id, std::move(job), std::move(state));
 }
 
-void Node::join_run(std::vector<Address> contacts) {
+void Node::join_run(std::vector<Address> contacts, std::optional<RunId> run_id) {
   if (lifecycle_->joiner_) {
     lifecycle_->joiner_->set_contacts(std::move(contacts));
   } else if (!lifecycle_->member_ && !lifecycle_->exit_) {
     lifecycle_->start_joiner(std::move(contacts), {});
+  }
+  if (lifecycle_->joiner_ && run_id) {
+    lifecycle_->joiner_->restrict_to_run(*run_id);
   }
 }
 

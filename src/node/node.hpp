@@ -98,7 +98,8 @@ class Node {
   void found_run(RunId run_id, JobDefinition job, RestoredState state = {});
 
   /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
-  void join_run(std::vector<Address> contacts);
+  /// With `run_id`, a contact that has gone on to its next run does not admit the node.
+  void join_run(std::vector<Address> contacts, std::optional<RunId> run_id = std::nullopt);
 
   /// Whether this member reaches no majority of its voters. A view may have removed it, and every member that
   /// it knows may have gone since, so the owner should pass the run's current contacts to ping_contacts().

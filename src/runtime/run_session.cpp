@@ -400,6 +400,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   if (run_watch_ && node_.get_id() != NodeId::none) {
     run_watch_->get_start_watch().on_writer_answer();
   }
+  if (run_watch_) {
+    expected_run_id_ = summary->run_id;
+  }
   snapshot_age_.on_summary(*summary);
   prober_.on_reply(source, summary);
   if (!run_watch_ && is_reported_end(*summary)) {
@@ -462,7 +465,7 @@ void RunSession::join_found_member() {
     if (is_in_state<Probing>()) {
       enter_state(Joining{});
     }
-    node_.join_run({*member});
+    node_.join_run({*member}, expected_run_id_);
   }
 }
 
@@ -547,9 +550,7 @@ Time RunSession::poll_node(Time now) {
     return never;
   }
   const ViewPointer view = node_.get_view();
-  if (view && run_watch_ && node_.get_job()->run_number != options_.run_number) {
-    end_session(SessionEnd::Reason::superseded);  // The contact went on to its next run during the join.
-  } else if (view && view->has_ended()) {
+  if (view && view->has_ended()) {
     end_session(SessionEnd::Reason::run_ended);
   } else if (std::optional<std::string> error = crash_counter_.get_undecided_error(now)) {
     fail_without_view(std::move(*error));

@@ -134,6 +134,8 @@ class RunSession final : public Session, private Environment {
   ResultExchange result_exchange_;
 
   State state_;
+  /// Of run `options_.run_number`. A session without the job directory joins any run.
+  std::optional<RunId> expected_run_id_;
   std::optional<Address> found_member_;             ///< Has answered, and is not yet asked for admission.
   std::optional<std::uint64_t> running_run_nonce_;  ///< From the latest summary without an end.
   Time join_deadline_ = never;                      ///< Of the first admission.

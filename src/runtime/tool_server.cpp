@@ -222,6 +222,7 @@ RunSummary ToolServer::make_summary() {
                           (view->find_directory_holder() != nullptr && !node_->lacks_quorum());
   RunSummary summary{.run_number = job.run_number,
                      .run_nonce = job.get_run_nonce(job.run_number),
+                     .run_id = view->run_id,
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_),
                      .program_fingerprint = job.fingerprints.program,

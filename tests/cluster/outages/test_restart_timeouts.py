@@ -56,3 +56,20 @@ def test_survivors_of_a_silent_majority_wait_for_one_recovery_timeout(cluster, s
     cluster.signal_nodes(nodes[:3], signal.SIGCONT)
     cluster.wait_for_progress(nodes)
     search.finish_job(run_count=2)
+
+
+def test_joiner_of_a_lost_run_is_admitted_to_the_next_only_once(cluster, search):
+    """The pause makes the joiner repeat its request to the survivor before it reads the job directory."""
+    survivor, *other_nodes = search.start_job(3, "--recovery-timeout-s", 3)
+    cluster.kill_nodes(other_nodes)
+    joiner = cluster.start_node()
+    joiner.wait_for_event("listening")
+    time.sleep(0.5)
+    cluster.signal_nodes([joiner], signal.SIGSTOP)
+    survivor.wait_for_event("restarted")
+    cluster.wait_for_members([survivor])
+    cluster.signal_nodes([joiner], signal.SIGCONT)
+    joiner.wait_for_event("first_task")
+    status = cluster.wait_for_members([survivor, joiner])
+    assert sorted(member["id"] for member in status["nodes"]) == [1, 2]
+    cluster.kill_processes()
