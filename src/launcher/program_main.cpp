@@ -491,7 +491,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   program = add_instance_support(std::move(program));
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);
-  limit_retained_block_size();
+  adapt_allocator_to_mapping_limit();
   int exit_code = 0;
   const auto run_command = [&] { exit_code = run_subcommand(program, argc, argv); };
   value_size <= max_main_value_size ? run_command() : call_on_new_stack(run_command);

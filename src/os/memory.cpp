@@ -7,11 +7,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <fstream>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "os/kernel_file.hpp"
 #include "wire/thread_reserve.hpp"
@@ -113,7 +115,19 @@ std::int64_t read_allocatable_bytes() {
   return std::clamp<std::int64_t>((heap_limit_bytes - get_resident_bytes()) / 2, 0, read_available_bytes());
 }
 
-void limit_retained_block_size() {
+// Each arena takes 64 MiB of `ulimit -v`, and its peak size of `ulimit -d`.
+void limit_malloc_arenas(std::size_t max_count) {
+  constexpr std::size_t arena_bytes = std::size_t{64} << 20U;
+  const std::size_t arena_count = std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1, max_count);
+  if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {         // NOLINT(concurrency-mt-unsafe)
+    ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));  // NOLINT(concurrency-mt-unsafe)
+  }
+}
+
+void adapt_allocator_to_mapping_limit() {
+  if (get_mapping_limit() != RLIM_INFINITY) {
+    limit_malloc_arenas(8 * std::size_t{std::max(std::thread::hardware_concurrency(), 1U)});  // glibc's default.
+  }
   // The page faults of mapped blocks can make allocating tasks 15 times slower.
   if (get_mapping_limit() <= rlim_t{2} << 30U) {
     set_min_mapped_block_size(std::size_t{512} << 10U);

@@ -24,8 +24,12 @@ void populate_pages(void* address, std::size_t size);
 /// A call never raises the size of an earlier one.
 void set_min_mapped_block_size(std::size_t size);
 
-/// Under a `ulimit -d` or `ulimit -v` of at most 2 GiB, sets that size to 512 KiB, since freed blocks would
-/// take much of the limit.
-void limit_retained_block_size();
+/// Allows at most `max_count` arenas, and no more than fit into an eighth of `ulimit -d` and `ulimit -v`.
+/// glibc ignores a further call once a thread has allocated under the limit.
+void limit_malloc_arenas(std::size_t max_count);
+
+/// Under `ulimit -d` or `ulimit -v`, limits the arenas. Under one of at most 2 GiB, also maps blocks from 512
+/// KiB, since freed blocks would take much of the limit. Precedes the first thread.
+void adapt_allocator_to_mapping_limit();
 
 }  // namespace lifeline::detail

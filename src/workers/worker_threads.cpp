@@ -7,9 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
+#include "os/memory.hpp"
 #include "wire/thread_reserve.hpp"
 
 namespace lifeline::detail {
@@ -22,19 +22,6 @@ constexpr auto shutdown_timeout = std::chrono::milliseconds(20);
 constexpr std::int64_t min_memory_limit_bytes = std::int64_t{48} << 20U;
 /// Trimming a larger heap gains relatively little, and its locks would delay the network thread.
 constexpr std::int64_t max_trimmed_process_bytes = std::int64_t{128} << 20U;
-
-/// glibc would create an arena for each spare thread, and keeps about 100 KiB of an arena after its thread.
-/// Each arena also takes 64 MiB of `ulimit -v`, and its peak size of `ulimit -d`, so the arenas get at most
-/// an eighth of those limits.
-void limit_malloc_arenas(std::size_t worker_count) {
-  constexpr std::size_t other_thread_count = 8;
-  constexpr std::size_t arena_bytes = std::size_t{64} << 20U;
-  const std::size_t arena_count = std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1,
-                                                          (2 * worker_count) + other_thread_count);
-  if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {       // NOLINT(concurrency-mt-unsafe)
-    mallopt(M_ARENA_MAX, static_cast<int>(arena_count));  // NOLINT(concurrency-mt-unsafe)
-  }
-}
 
 bool call_membarrier(membarrier_cmd command) {
   return syscall(SYS_membarrier, command, 0, 0) == 0;  // NOLINT(cppcoreguidelines-pro-type-vararg)
@@ -52,7 +39,9 @@ bool flush_stores() {
 WorkerThreads::WorkerThreads(std::shared_ptr<SharedScheduler> scheduler,
                              std::shared_ptr<const Program> program, WorkerPoolOptions options)
     : scheduler_(std::move(scheduler)), program_(std::move(program)), options_(std::move(options)) {
-  limit_malloc_arenas(options_.worker_count);
+  // glibc would create an arena for each spare thread, and keeps about 100 KiB of an arena after its thread.
+  constexpr std::size_t other_thread_count = 8;
+  limit_malloc_arenas((2 * std::size_t{options_.worker_count}) + other_thread_count);
   try {
     for (std::uint32_t index = 0; index < options_.worker_count; ++index) {
       start_thread(index);

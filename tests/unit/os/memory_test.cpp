@@ -37,7 +37,7 @@ bool is_block_mapped(std::size_t size) {
   ::getrlimit(RLIMIT_DATA, &limit);
   limit.rlim_cur = std::min(limit.rlim_max, limit_gib << 30U);
   ::setrlimit(RLIMIT_DATA, &limit);
-  limit_retained_block_size();
+  adapt_allocator_to_mapping_limit();
   set_min_mapped_block_size(std::size_t{8} << 20U);
   std::_Exit(is_block_mapped(std::size_t{1} << 20U) ? 0 : 1);
 }
