@@ -118,7 +118,8 @@ std::int64_t read_allocatable_bytes() {
 // Each arena takes 64 MiB of `ulimit -v`, and its peak size of `ulimit -d`.
 void limit_malloc_arenas(std::size_t max_count) {
   constexpr std::size_t arena_bytes = std::size_t{64} << 20U;
-  const std::size_t arena_count = std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1, max_count);
+  const std::size_t arena_count =
+      std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1, max_count);
   if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {         // NOLINT(concurrency-mt-unsafe)
     ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));  // NOLINT(concurrency-mt-unsafe)
   }
@@ -126,7 +127,8 @@ void limit_malloc_arenas(std::size_t max_count) {
 
 void adapt_allocator_to_mapping_limit() {
   if (get_mapping_limit() != RLIM_INFINITY) {
-    limit_malloc_arenas(8 * std::size_t{std::max(std::thread::hardware_concurrency(), 1U)});  // glibc's default.
+    limit_malloc_arenas(8 *
+                        std::size_t{std::max(std::thread::hardware_concurrency(), 1U)});  // glibc's default.
   }
   // The page faults of mapped blocks can make allocating tasks 15 times slower.
   if (get_mapping_limit() <= rlim_t{2} << 30U) {
