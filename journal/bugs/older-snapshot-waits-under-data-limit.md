@@ -10,6 +10,6 @@ and below the table's size.
 **Fix.** That part is undone: a node's memory limit ignores `ulimit -d` and `ulimit -v`. A smaller margin would still refuse some snapshots that
 resumed before, because the number of threads is unknown in advance.
 
-**Cost.** A node can again get more replicas than those limits allow, and exit. A fix needs separate limits for loading a snapshot and for placing replicas.
+**Cost.** Placement needs [a separate limit](address-limit-ignores-arenas.md).
 
-**Test.** `test_snapshot_of_half_of_the_data_limit_resumes`. `test_joiners_with_a_mapping_limit_get_only_the_replicas_that_fit` is expected to fail.
+**Test.** `test_snapshot_of_half_of_the_data_limit_resumes`.

@@ -12,8 +12,8 @@ whether the original job directory still existed.
 
 **Cost.** None measured. If a file system gives a directory another inode number under a second mount, the job records the new name of its path.
 
-**Open.** A node still blocks on a stalled original if the copy has the same inode numbers, as a block-level clone does, is of release 0.1, or
-lacks its partial file. Only the original can tell then whose files they are, and a guess after a timeout could take another job's file.
-`test_node_on_a_copy_does_not_wait_for_the_file_system_of_the_original` shows that, and is expected to fail.
+**A block-level clone** has the same inode numbers, and only the recorded path tells it from a renamed job. That `stat` now has a timeout of 3 s. The node's own directory has just answered,
+so a path that does not is on another file system, and the directory counts as a copy. A wrong verdict gives the job a new instance, as a mount with other inode numbers does.
+No file changes its owner by it. A copy of release 0.1, or one that lacks its partial file, needs the original's files, and waits for them.
 
-**Test.** `test_complete_copy_resumes_without_an_access_to_the_original`.
+**Test.** `test_complete_copy_resumes_without_an_access_to_the_original`, `test_node_on_a_clone_does_not_wait_for_the_file_system_of_the_original`

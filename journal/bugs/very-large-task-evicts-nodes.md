@@ -1,4 +1,4 @@
-# A task of 2 GiB gets healthy nodes evicted (open)
+# A task of 2 GiB gets healthy nodes evicted
 
 ## How it showed
 
@@ -9,11 +9,20 @@ A model suspected it. `value-search --task-count 1 --task-size 2202009600 --task
 
 By reading: a chunk is never divided, so the network thread copies all of it into one log entry, and again into the payload of a transfer.
 
-## Why it stays open
+## Fix
 
-Checkpoints, transfers and captures would each need fragments of a chunk, as partial results have. That changes the protocol and the snapshot
-format, and was not attempted. A `Constant` or an `InputFile` holds large data in pieces.
+| Option | Verdict |
+|---|---|
+| Fragments of a chunk in checkpoints, transfers and captures | Not built. It changes the protocol and the snapshot format. |
+| A fixed limit | A saved job with a larger task could never finish. |
+| **A limit of 256 MiB for each second of the lease** | Chosen. The default allows the 500 MiB that caused no stall. |
+
+A worker checks each chunk before it publishes, so no network thread sees a larger one. The job fails with `task_too_large`, and resumes under a longer lease.
+
+## Cost
+
+A job on one node, which evicted nobody, has the limit too. A task that ends before any publication contains it is not refused, and one that the monitor thread finds is reported when the running task ends.
 
 ## Test
 
-`test_very_large_task_evicts_no_node`, an expected failure. It scales the case down to 300 MiB and a lease of 250 ms.
+`test_very_large_task_evicts_no_node` scales the case down to 300 MiB and a lease of 250 ms.
