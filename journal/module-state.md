@@ -44,11 +44,12 @@ A task may change such an object in place, as a board, or the object may hold a 
 |---|---|
 | A reference if two levels of fields are unchanged | It sent a board with a changed array as a reference: 860 for 256. |
 | A reference if all fields are immutable and unchanged | Used before. An object with a list lost its identity. |
-| A reference if the whole state is unchanged, else a copy or an error | One `cached_property` then loses the identity, or refuses a correct program. |
-| Update lists and arrays in place too | A Python hook for each number of a task, and keyed spawns of one list with different contents would collapse. |
-| **A reference and the state; the receiver assigns the fields that differ** | Chosen for objects that are equal only to themselves. Another instance of the user's classes is the receiver's own if it is equal, and otherwise a copy. |
+| Always a reference | Loses what `make_root` or a task has stored in the object for its children. |
+| An error if the state differs | Refuses each task that refers to a search with a counter or a memo. |
+| A reference and the state; the receiver assigns the fields that differ | Built first. It overwrote the receiver's scratch space: after `self.spins = self.lattice.spins`, 96,523 for 523,776. Updating containers in place would still split a memo from its index. |
+| **A reference and the state; the receiver's own object if it has that state, else a copy** | Chosen. It changes nothing in the receiver. A copy gets the equality and the hash of its original, through methods that are added to its class. |
 
-A value of a table is decoded while a task runs, so it never assigns, and is a copy if it differs. The root is restored in the same way before it is repeated.
+`is` on such a copy is still false, and a write through it does not reach the search. That remains a known issue. The root is restored in the same way before it is repeated.
 
 ## The order of sets
 

@@ -71,7 +71,7 @@ def make_job_exception(error: str, directory: Path) -> BaseException:
         with contextlib.suppress(Exception):  # Its class may be missing here, or refuse its own `args`.
             text, pickled_exception = pickle.loads(path.read_bytes())
             if text in error:
-                exception: BaseException = load_task(pickled_exception, is_stored_value=True)
+                exception: BaseException = load_task(pickled_exception)
                 if isinstance(exception, Exception):  # A task's SystemExit must not end the caller.
                     exception.__cause__ = TaskError(error)
                     return exception

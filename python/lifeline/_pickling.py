@@ -121,7 +121,7 @@ def name_objects(memo_entries: Iterable[tuple[int, Any]]) -> list[tuple[Referenc
 
 def add_search_objects(entries: Iterable[tuple[Reference, Any]]) -> None:
     initial_objects.user_module_names.update(
-        module_name for (module_name, _), value in definitions.items() if isinstance(value, type)
+        name for (name, _), value in definitions.items() if isinstance(value, type) and name != "builtins"
     )
     initial_objects.add_objects(entries)
 
@@ -136,9 +136,9 @@ def load_search(pickled_search: bytes) -> Any:
     unpickler = SearchUnpickler(io.BytesIO(pickled_search))
     search = unpickler.load()
     definitions.update(unpickler.load())
-    for (_, qualified_name), value in definitions.items():
-        if value.__qualname__ != qualified_name:  # cloudpickle omits that of a class.
-            value.__qualname__ = qualified_name
+    for name, value in definitions.items():
+        if get_definition_name(value) != name:  # cloudpickle omits that of a class, and an inherited module.
+            value.__module__, value.__qualname__ = name
     add_search_objects(name_objects(unpickler.memo.copy().items()))  # type: ignore[attr-defined]
     return search
 

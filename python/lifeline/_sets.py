@@ -9,7 +9,7 @@ from typing import Any
 
 
 class OrderedSetMixin:
-    order: tuple[Any, ...]
+    order: tuple[Any, ...] = ()  # Empty in the result of `type(other)(elements)`.
 
     def __reduce__(self) -> tuple[Any, ...]:
         return make_set, (BASE_SET_TYPES[type(self)], tuple(self))  # type: ignore[arg-type]
@@ -24,7 +24,7 @@ class OrderedSetMixin:
 
 class OrderedFrozenSet(OrderedSetMixin, frozenset[Any]):
     def __iter__(self) -> Iterator[Any]:
-        return iter(self.order)
+        return iter(self.order) if self.order else super().__iter__()
 
 
 class OrderedSet(OrderedSetMixin, set[Any]):

@@ -1,6 +1,7 @@
 """Pickles tasks and stored values, in which an initial object keeps its identity (journal/module-state.md).
 
-Such an object travels as its reference and its state, since tasks may have changed it in either process.
+Such an object travels as its reference and its state. The receiver uses its own object if that has this
+state. Otherwise it uses a copy, since its own may be scratch space, and the state may be the task's.
 """
 
 import contextlib
@@ -9,21 +10,52 @@ import copy
 import functools
 import io
 import pickle
-import types
+import weakref
 from typing import Any
 
 from ._pickling import definitions, get_pickler_class
 from ._references import SCALAR_TYPES, Reference, initial_objects
 from ._sets import BASE_SET_TYPES, SetProxies
 
-# While a stored value is loaded: the objects that it needs copies of, since their state differs.
-copied_references = contextvars.ContextVar[set[Reference] | None]("copied_references", default=None)
+# During load_task(): the objects whose state differs from that in the pickle.
+copied_references = contextvars.ContextVar[set[Reference]]("copied_references")
+originals: dict[int, Any] = {}  # By the id of a copy.
+retained_copies: list[Any] = []  # Those without weak references, whose ids must stay unique.
 
 
-def is_updatable(kind: Any) -> bool:
+def get_original(value: Any) -> Any:
+    return originals.get(id(value), value)
+
+
+def compare_originals(left: Any, right: Any) -> Any:
+    return True if get_original(left) is get_original(right) else NotImplemented
+
+
+def hash_original(value: Any) -> int:
+    return object.__hash__(get_original(value))
+
+
+def make_equal_copy(original: Any) -> Any:
+    """Return an empty instance that equals `original`, so that it finds the same entries of a dict."""
+    kind: Any = type(original)
+    if kind.__hash__ is not hash_original:
+        type.__setattr__(kind, "__eq__", compare_originals)
+        type.__setattr__(kind, "__hash__", hash_original)
+    value = object.__new__(kind)
+    originals[id(value)] = original
+    if kind.__weakrefoffset__ != 0:
+        weakref.finalize(value, originals.pop, id(value))
+    else:
+        retained_copies.append(value)
+    return value
+
+
+def has_plain_identity(kind: Any) -> bool:
     """Whether an instance is equal only to itself, and the default pickle protocol restores it."""
-    names = ("__hash__", "__new__", "__reduce__", "__reduce_ex__")
-    return all(getattr(kind, name) is getattr(object, name) for name in names)
+    names = ("__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__")
+    return all(
+        getattr(kind, name) in (getattr(object, name), compare_originals, hash_original) for name in names
+    )
 
 
 @functools.cache
@@ -34,12 +66,12 @@ def get_task_pickler_classes() -> tuple[Any, Any]:
             self.copied_ids: set[int] = set()
 
         def reducer_override(self, value: Any) -> Any:
-            reference = initial_objects.references.get(id(value))
+            reference = initial_objects.references.get(id(get_original(value)))
             if reference is None or id(value) in self.copied_ids:  # The second is a cycle.
                 return super().reducer_override(value)
-            if is_updatable(type(value)):
+            if has_plain_identity(type(value)):
                 state = [reference, value.__getstate__()]
-                return find_object, (reference, type(value)), state, None, None, update_object
+                return find_object, (reference, type(value)), state, None, None, restore_state
             self.copied_ids.add(id(value))
             value_copy = copy.copy(value)
             return NotImplemented if value_copy is value else (select_object, (reference, value_copy))
@@ -71,10 +103,10 @@ class TaskUnpickler(pickle.Unpickler):
         return ordered_set
 
 
-def load_task(encoding: bytes, is_stored_value: bool = False) -> Any:
-    """A task gives its state to the initial objects. A value of a table must not change a running task."""
+def load_task(encoding: bytes) -> Any:
+    """An object that holds a copy differs too, which the next pass finds."""
     references: set[Reference] = set()
-    copied_references.set(references if is_stored_value else None)
+    copied_references.set(references)
     while True:
         reference_count = len(references)
         task = TaskUnpickler(io.BytesIO(encoding)).load()
@@ -83,31 +115,47 @@ def load_task(encoding: bytes, is_stored_value: bool = False) -> Any:
 
 
 @functools.cache
-def get_describer_class() -> Any:
+def get_describer_classes() -> tuple[Any, Any]:
+    """Their pickles have the identity of each initial object. Only those of the slower one are canonical."""
+
     class Describer(get_pickler_class()):  # type: ignore[misc]
         def reducer_override(self, value: Any) -> Any:
             if id(value) in initial_objects.references:
                 return int, (id(value),)
             return super().reducer_override(value)
 
-    return Describer
+    class CanonicalDescriber(Describer):
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            self.set_proxies = SetProxies()
+
+        def persistent_id(self, value: Any) -> Any:
+            is_text = type(value) is str  # Equal strings may or may not be one object.
+            return value.encode(errors="surrogatepass") if is_text else self.set_proxies.find_proxy(value)
+
+    return Describer, CanonicalDescriber
 
 
-def describe_value(value: Any) -> bytes:
-    """Return a pickle that has the identity of each initial object in place of its state."""
+def describe_value(describer_class: Any, value: Any) -> bytes:
     file = io.BytesIO()
-    get_describer_class()(file, definitions).dump(value)
+    describer_class(file, definitions).dump(value)
     return file.getvalue()
 
 
 def is_equivalent(own_value: Any, value: Any) -> bool:
-    if own_value is value or type(own_value) is not type(value):
+    own_kind, kind = (BASE_SET_TYPES.get(type(part), type(part)) for part in (own_value, value))
+    if own_value is value or own_kind is not kind:
         return own_value is value
     if type(value) in SCALAR_TYPES:
         is_inexact = isinstance(value, float | complex)  # It has NaN and two zeros.
         return repr(own_value) == repr(value) if is_inexact else bool(own_value == value)
+    if type(value) in (list, dict) and len(own_value) != len(value):
+        return False
     with contextlib.suppress(Exception):  # It cannot be pickled, unlike `value`.
-        return describe_value(own_value) == describe_value(value)
+        return any(
+            describe_value(describer, own_value) == describe_value(describer, value)
+            for describer in get_describer_classes()
+        )
     return False
 
 
@@ -118,47 +166,32 @@ def select_object(reference: Reference, value: Any) -> Any:
 
 
 def find_object(reference: Reference, kind: type) -> Any:
-    is_copied = reference in (copied_references.get() or ())
-    own_value = None if is_copied else initial_objects.find_object(reference)
-    return own_value if type(own_value) is kind else object.__new__(kind)
+    own_value = initial_objects.find_object(reference)
+    if type(own_value) is not kind:
+        return object.__new__(kind)
+    return make_equal_copy(own_value) if reference in copied_references.get() else own_value
 
 
-def list_state_fields(value: Any, state: Any) -> dict[str | None, Any]:
-    """The name None stands for the whole argument of `__setstate__`."""
+def list_state_fields(value: Any, state: Any) -> dict[str, Any]:
     if hasattr(type(value), "__setstate__"):
-        return {} if state is None else {None: state}
+        return {"state": state}
     variables, slots = state if isinstance(state, tuple) else (state, None)
     return {**(variables or {}), **(slots or {})}
 
 
-def update_object(value: Any, reference_and_state: list[Any]) -> None:
-    """Keep each field that is equivalent, since other objects of this process may share it."""
+def restore_state(value: Any, reference_and_state: list[Any]) -> None:
+    """Give a copy its state, as pickle does. Only compare that of an initial object."""
     reference, state = reference_and_state
-    is_initial = value is initial_objects.find_object(reference)
     fields = list_state_fields(value, state)
-    own_fields = list_state_fields(value, value.__getstate__()) if is_initial else {}
-    changed_names = [
-        name
-        for name in own_fields | fields
-        if name not in fields or name not in own_fields or not is_equivalent(own_fields[name], fields[name])
-    ]
-    if changed_names and is_initial and (references := copied_references.get()) is not None:
-        references.add(reference)
-        return
-    for name in changed_names:
-        if name is None:
-            value.__setstate__(state)
-        elif name in fields:
-            set_field(value, name, fields[name])
-        elif name in getattr(value, "__dict__", ()):
-            del vars(value)[name]
-        else:
-            object.__delattr__(value, name)
-
-
-def set_field(value: Any, name: str, field: Any) -> None:
-    """Like pickle, bypass a property of that name."""
-    if isinstance(getattr(type(value), name, None), types.MemberDescriptorType):
-        object.__setattr__(value, name, field)
-    else:
-        vars(value)[name] = field
+    if value is initial_objects.find_object(reference):
+        own_fields = list_state_fields(value, value.__getstate__())
+        is_equal = fields.keys() == own_fields.keys()
+        if not is_equal or not all(is_equivalent(own_fields[name], fields[name]) for name in fields):
+            copied_references.get().add(reference)
+    elif not hasattr(type(value), "__setstate__"):
+        variables, slots = state if isinstance(state, tuple) else (state, None)
+        getattr(value, "__dict__", {}).update(variables or {})
+        for name, field in (slots or {}).items():
+            object.__setattr__(value, name, field)
+    elif state is not None:
+        value.__setstate__(state)

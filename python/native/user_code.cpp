@@ -78,9 +78,8 @@ void PythonValue::decode(Decoder& decoder) {
   const auto bytes = decoder.read<detail::BytesView>();
   object = run_user_code([&] {
     static const py::handle load_task = import_attribute("lifeline._tasks", "load_task");
-    const py::bool_ is_stored_value(is_called_by_python());
     return is_marshaled ? take_reference(PyMarshal_ReadObjectFromString(bytes.data(), std::ssize(bytes)))
-                        : call_function(load_task, py::bytes(bytes), is_stored_value);
+                        : call_function(load_task, py::bytes(bytes));
   });
 }
 

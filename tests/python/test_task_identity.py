@@ -21,7 +21,7 @@ NAME_ORDER = list(NAMES)
 
 # Each task counts the checks that fail. The tasks wait until two processes have run one.
 SCRIPT = """
-import dataclasses, functools, json, os, pathlib, threading, time, typing
+import copy, dataclasses, functools, json, os, pathlib, threading, time, typing
 import lifeline, model, numpy
 
 directory = pathlib.Path(__file__).parent
@@ -50,6 +50,11 @@ class Record:
     values: list
     parent: object = None
 
+class SpecialRecord(Record):
+    @functools.cached_property
+    def weight(self):
+        return 1
+
 class Pair(typing.NamedTuple):
     site: Site
     values: list
@@ -65,12 +70,13 @@ class Checks(lifeline.Search):
         level, value = task
         {statement}
         context.add([[int(not check) for check in [{checks}]], {{os.getpid()}}])
-        (directory / f"pid-{{os.getpid()}}").touch()
-        time.sleep(0.1 if len(list(directory.glob("pid-*"))) < 2 else 0.002)
+        if pathlib.Path("/proc/self/comm").read_text().strip() == "lifeline-worker":
+            (directory / f"pid-{{os.getpid()}}").touch()
+            time.sleep(0.1 if len(list(directory.glob("pid-*"))) < 2 else 0.002)
         for _ in range(2 if level < 8 else 0):
             context.spawn((level + 1, value))
 
-failure_counts, pids = lifeline.run(Checks(), nodes=2, workers=2, compare_with_caller=False).result
+failure_counts, pids = lifeline.run(Checks(), nodes=2, workers=2).result
 print(json.dumps([failure_counts, len(pids) > 1]))
 """
 
@@ -87,7 +93,13 @@ CASES = {
         "self.site = Site(); self.indices = {self.site: 1}",
         "self.site",
         "value.weight; self.site.memo[os.getpid(), level] = 1",
-        "value in self.indices,",
+        "value in self.indices, value == self.site, copy.copy(value) != value",
+    ),
+    "scratch_space": (
+        "self.site = Site(); self.position, self.values = self.site.position, []",
+        "self.site",
+        "self.position[0] = level; self.site.memo[len(self.values)] = 1; self.values.append(1)",
+        "self.site.position[0] == level, len(self.site.memo) == len(self.values)",
     ),
     "cycles": (
         "self.sites = {Site() for _ in range(9)}; self.order = list(self.sites); "
@@ -97,11 +109,18 @@ CASES = {
         "value == self.order, list(self.sites) == self.order, value[0].neighbors == self.sites",
     ),
     "equal_by_value": (
-        "self.record, self.pair = Record([1]), Pair(Site(), [1]); "
+        "self.record, self.pair = SpecialRecord([1]), Pair(Site(), [1]); "
         "self.cyclic = Record([2]); self.cyclic.parent = self.cyclic",
         "(self.record, self.pair, self.cyclic)",
         "pass",
         "value[0] is self.record, value[1] is self.pair, value[2].parent.parent.values == [2]",
+    ),
+    "chain": (
+        "self.sites = [Site() for _ in range(30)]; pairs = list(zip(self.sites, self.sites[1:])); "
+        "[(left.neighbors.add(right), right.neighbors.add(left)) for left, right in pairs]",
+        "self.sites[3].neighbors",
+        "pass",
+        "all(site is self.sites[2] or site is self.sites[4] for site in value),",
     ),
     "module": (
         "pass",
@@ -133,6 +152,18 @@ def test_stolen_task_passes_the_checks(tmp_path, monkeypatch, set_up, value, sta
     source = SCRIPT.format(set_up=set_up, value=value, statement=statement, checks=checks)
     failure_counts, has_moved = run_script(tmp_path / "script.py", source)
     assert has_moved and failure_counts == [0] * len(failure_counts)
+
+
+@pytest.mark.xfail(reason="the state may be the task's own", raises=AssertionError, strict=True)
+def test_stolen_task_keeps_the_identity_of_a_changed_object(tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    source = SCRIPT.format(
+        set_up="self.site = Site()",
+        value="self.site",
+        statement="self.site.memo[os.getpid()] = 1",
+        checks="value is self.site",
+    )
+    assert run_script(tmp_path / "script.py", source)[0] == [0]
 
 
 class Board:
@@ -188,7 +219,7 @@ def test_ordered_set_behaves_like_its_base_type(base_type):
     numbers = make_set(base_type, (3, 1, 2))
     for duplicate in (numbers, numbers.copy(), copy.deepcopy(numbers), pickle.loads(pickle.dumps(numbers))):
         assert isinstance(duplicate, base_type) and duplicate == {1, 2, 3} and list(duplicate) == [3, 1, 2]
-    assert eval(repr(numbers)) == numbers
+    assert eval(repr(numbers)) == numbers and list(type(numbers)([5])) == [5]
     if base_type is set:
         numbers ^= {0, 1}
         assert list(numbers) == [3, 2, 0]
