@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A repeated task undoes a client's update](uncommitted-updates.md)
 - [Reads that share packets](read-batches.md)
 - [Table reads at memory speed](table-reads.md)
+- [Batches of table calls in a large job](table-batches.md)
 - [A node's cache, and remembered table entries](node-cache.md)
 - [Releasing constants](constant-collection.md)
 - [Type ids](type-ids.md)

@@ -24,6 +24,8 @@ All figures are single runs of real processes with sleeping tasks, on 32 cores w
 
 The replica builds a page on its strand by a counting sort, and the reader searches those bytes as they arrive. A page proves no absence, so it may omit anything: uncommitted entries, large ones, or later ones.
 
+A node starts paging only once its reads have cost as much as the table; see [table-batches.md](table-batches.md).
+
 A table that grows outdates its pages. Replacing a page at each miss would multiply the cost of a memo table's reads by about five, by calculation. So a remote read earns a quarter of its own cost toward replacements, and a batch of reads counts once.
 A full cache fetches nothing more and evicts no page of a table in use: keys are hashed, so all pages are equally useful, and the cache of single entries holds the hot keys.
 

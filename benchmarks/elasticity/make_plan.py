@@ -66,6 +66,7 @@ def make_runs(machine_count: int, worker_count: int, work_factor: float) -> list
     tree = make_tree_command(scale_work(110_000))
     closure = f"closure-benchmark {scale_work(2_000_000)}"
     table = f"lifeline-table-search --key-count {scale_work(20_000)} --table-count 2 --sleep-us 5000"
+    table += " --batch-reads"
     rounds = f"round-search --round-count {int(60 * work_factor)} --task-count {machine_count * 200}"
     large_tree = "lifeline-uts --tree " + ("geometric_depth_19" if work_factor >= 1 else "T1L")
     flow_shop = "flow-shop " + ("23" if work_factor >= 1 else "30")

@@ -6,7 +6,6 @@ lifeline_add_layer(keys
     key_sender.cpp
     key_service.cpp
     key_streams.cpp
-    pool_requester.cpp
     key_table.cpp
     partition_server.cpp
     record_queue.cpp

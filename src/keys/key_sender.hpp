@@ -7,8 +7,8 @@
 
 #include "keys/key_routing.hpp"
 #include "keys/key_streams.hpp"
-#include "keys/pool_requester.hpp"
 #include "membership/messages.hpp"
+#include "membership/pool_requester.hpp"
 #include "tasks/spawn_tracker.hpp"
 #include "tasks/workers.hpp"
 

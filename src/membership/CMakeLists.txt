@@ -2,6 +2,6 @@ lifeline_add_layer(membership
   SOURCES congestion_window.cpp flow_control.cpp message_relay.cpp
           consensus.cpp coordinator.cpp eviction_policy.cpp failure_detector.cpp invocation.cpp
           join_relay.cpp joiner.cpp membership.cpp messenger.cpp notice_tracker.cpp quorum_tracker.cpp
-          recovery_timer.cpp reporter.cpp
+          pool_requester.cpp recovery_timer.cpp reporter.cpp
           round_trip_tracker.cpp speed_meter.cpp straggler_detector.cpp suspect_prober.cpp view.cpp view_log.cpp
   DEPENDS lifeline_wire)

@@ -84,8 +84,6 @@ class FlowControl {
   /// Whether a burst for `node` has been unacknowledged for a quarter of a lease.
   [[nodiscard]] bool is_silent(NodeId node) const;
 
-  [[nodiscard]] std::size_t get_window_size() const { return window_.get_size(); }
-
   /// Whether some message waits for the window.
   [[nodiscard]] bool is_congested() const { return !key_links_.empty() || !replication_links_.empty(); }
 

@@ -80,6 +80,14 @@ void RequestStream::requeue_refused_calls(Time now, Duration retry_interval) {
   requeue_time_ = now;
 }
 
+std::size_t RequestStream::count_calls() const {
+  std::size_t call_count = refused_calls_.size() + queue_.size();
+  for (const Batch& batch : batches_) {
+    call_count += batch.entries.size();
+  }
+  return call_count;
+}
+
 std::uint64_t RequestStream::get_lowest_outstanding() const {
   if (!refused_calls_.empty() && range_.depth != earlier_run_depth) {
     return 0;  // R81: the shard must keep the partial reply, because of which it refuses the later batches.
@@ -92,13 +100,14 @@ std::uint64_t RequestStream::get_lowest_outstanding() const {
 Time RequestStream::poll(Time now, const Route& route, const StreamSettings& settings,
                          RequestSender& sender) {
   const Duration retry_interval = settings.lease / 16;
+  const Duration stall_timeout = std::max(retry_interval, settings.tolerated_stall);
   if (batches_.empty() && now - session_use_time_ > settings.lease * (session_lease_count / 2)) {
     session_ = 0;
   }
   const bool is_new_term = std::exchange(term_, route.term) != route.term;
   if (std::exchange(has_progressed_, false) || batches_.empty() || is_new_term) {
     progress_time_ = now;
-    probe_time_ = now + retry_interval;
+    probe_time_ = now + stall_timeout;
   }
   requeue_refused_calls(now, retry_interval);
   while (!queue_.empty() && batches_.size() < max_batch_count && refused_calls_.empty() &&
@@ -123,7 +132,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   }
   const bool is_new_version = std::exchange(version_, route.version) != route.version;
   const bool is_probe_due = now >= probe_time_;
-  if (now - progress_time_ >= retry_interval) {
+  if (now - progress_time_ >= stall_timeout) {
     sender.on_stall(route);
   }
   bool has_repeated_batch = false;

@@ -31,7 +31,8 @@ struct StreamSettings {
   Duration lease{};
   std::uint64_t phase_index = 0;
   std::optional<ClientId> client_id;
-  Duration update_timeout{};  ///< See UpdateRetrier.
+  Duration update_timeout{};   ///< See UpdateRetrier.
+  Duration tolerated_stall{};  ///< Postpones the probes and RequestSender::on_stall(), if that is longer.
 };
 
 /// The calls of one sender to one shard. It batches them, and pipelines the batches. Calls complete in order.
@@ -50,6 +51,8 @@ class RequestStream {
 
   void push_call(CallPointer call) { queue_.push_back(std::move(call)); }
   [[nodiscard]] bool is_idle() const { return queue_.empty() && batches_.empty() && refused_calls_.empty(); }
+
+  [[nodiscard]] std::size_t count_calls() const;
 
   /// Whether the session keeps large replies that no later batch will release (R82).
   [[nodiscard]] bool needs_acknowledgement() const {

@@ -17,6 +17,7 @@ lifeline_add_layer(objects
     page_fetcher.cpp
     read_batcher.cpp
     reply_gate.cpp
+    request_load.cpp
     table_server.cpp
     update_combiner.cpp
     update_forwarder.cpp

@@ -58,7 +58,7 @@ void HedgedReader::submit_call(CallPointer call) {
 // Beside a silent replica the others answer at once. If they are slow too, further requests only add load.
 Duration HedgedReader::get_hedge_delay() const {
   const auto age_s = std::chrono::floor<std::chrono::seconds>(context_.get_time() - latency_time_).count();
-  return min_hedge_delay + (4 * latency_ / (1 + age_s));
+  return min_hedge_delay + std::max(4 * latency_ / (1 + age_s), router_.get_tolerated_stall());
 }
 
 void HedgedReader::record_latency(Lookup& lookup) {

@@ -221,7 +221,8 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
       primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::deferred);
     }
   } else {
-    result = submit_request(primary, request, requester.node);
+    result = submit_request(primary, request, requester.node,
+                            requester.is_relayed ? Urgency::deferred : Urgency::immediate);
   }
   primary.call_after_commit([this, requester, needs_confirmations, result = std::move(result)] {
     if (std::optional<ObjectReply> reply = result->reply) {
@@ -234,26 +235,27 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
 void HomeService::execute_client_request(Primary& primary, const Address& client,
                                          const ObjectRequest& request) {
   const View& view = context_.get_view();
-  primary.call_after_commit([this, client, shard = primary.get_config().id,
-                             execution = submit_request(primary, request, get_client_owner(view.run_id))] {
-    if (execution->record) {
-      log_writer_.queue_record(*execution->record);
-    }
-    if (execution->reply) {
-      reply_gate_.add_reply(client, *execution->reply,
-                            {.log_ticket = log_writer_.get_last_ticket(shard),
-                             .required_snapshot = execution->required_snapshot});
-    }
-  });
+  primary.call_after_commit(
+      [this, client, shard = primary.get_config().id,
+       execution = submit_request(primary, request, get_client_owner(view.run_id), Urgency::immediate)] {
+        if (execution->record) {
+          log_writer_.queue_record(*execution->record);
+        }
+        if (execution->reply) {
+          reply_gate_.add_reply(client, *execution->reply,
+                                {.log_ticket = log_writer_.get_last_ticket(shard),
+                                 .required_snapshot = execution->required_snapshot});
+        }
+      });
 }
 
 ObjectMachine::Result<Execution> HomeService::submit_request(Primary& primary, const ObjectRequest& request,
-                                                             NodeId owner) {
+                                                             NodeId owner, Urgency urgency) {
   ObjectMachine& machine = get_object_machine(primary);
   primary.submit_command(request.kind == ObjectRequest::Kind::open_session
                              ? encode_opening(request, owner, machine, context_.get_view())
                              : encode(request),
-                         Urgency::immediate);
+                         urgency);
   return machine.take_execution();
 }
 

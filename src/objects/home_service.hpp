@@ -100,7 +100,7 @@ class HomeService {
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
   void execute_client_request(Primary& primary, const Address& client, const ObjectRequest& request);
   ObjectMachine::Result<Execution> submit_request(Primary& primary, const ObjectRequest& request,
-                                                  NodeId owner);
+                                                  NodeId owner, Urgency urgency);
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_set_up_steps(Primary& primary);
   void erase_abandoned_marks();

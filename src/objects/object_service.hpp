@@ -4,12 +4,14 @@
 #include <functional>
 #include <set>
 
+#include "membership/pool_requester.hpp"
 #include "objects/bound_spreader.hpp"
 #include "objects/call_router.hpp"
 #include "objects/constant_cache.hpp"
 #include "objects/hedged_reader.hpp"
 #include "objects/home_service.hpp"
 #include "objects/read_batcher.hpp"
+#include "objects/request_load.hpp"
 #include "objects/table_server.hpp"
 #include "objects/update_forwarder.hpp"
 
@@ -66,13 +68,15 @@ class ObjectService final : private RequestSender {
   void on_reply(const Sender& sender, ObjectReply reply);
   void on_term_query(const Sender& sender, const TermQuery& query);
   void on_term_confirmation(const Sender& sender, const TermConfirmation& confirmation);
-  void process_calls();
+  /// Returns whether it has submitted a call.
+  bool process_calls();
   void begin_generation(std::uint64_t phase_index);
   void submit_call(CallPointer call);
   void poll_destructions(Report& report);
   void report_awaited_nodes(Report& report);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
                    bool includes_table = true);
+  bool is_pool_request_due();
   [[nodiscard]] bool can_be_home(NodeId node) const;
 
   MemberContext& context_;
@@ -80,7 +84,8 @@ class ObjectService final : private RequestSender {
   FailureDetector& detector_;
   ObjectGateway& gateway_;
   CallRouter router_;
-  PageFetcher pages_{context_, messenger_, router_.get_routes(), gateway_};
+  RequestLoad load_{context_, router_};
+  PageFetcher pages_{context_, messenger_, router_.get_routes(), load_, gateway_};
   HedgedReader hedged_reader_{context_, messenger_, router_, pages_};
   ReadBatcher read_batcher_{context_,
                             [this](CallPointer call) { hedged_reader_.submit_call(std::move(call)); }};
@@ -89,6 +94,7 @@ class ObjectService final : private RequestSender {
   HomeService home_;
   UpdateForwarder forwarder_;
   TableServer table_server_;
+  PoolRequester pool_requester_{context_};
   std::optional<std::uint64_t> phase_index_;
   std::deque<CallPointer> calls_;          ///< Bounded by the workers' CallWindow.
   std::deque<ObjectReply> replies_;        ///< Bounded by the batches that the router has sent.

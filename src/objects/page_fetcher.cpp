@@ -7,12 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A table with fewer remote reads gets no page.
-constexpr std::uint64_t min_reply_count = 16;
-/// A remote read costs the CPU time of about 32 KiB of a page. A table that grows earns a quarter of that for
-/// the replacement of its outdated pages, each of which also costs as much as a read.
+/// A remote read costs the CPU time of this much of a page, and far less if it shares the packets of a relay.
 constexpr std::uint64_t bytes_per_reply = std::uint64_t{32} << 10U;
-constexpr std::uint64_t refetch_bytes_per_reply = bytes_per_reply / 4;
+constexpr std::uint64_t bytes_per_relayed_reply = std::uint64_t{2} << 10U;
+/// A table whose reads have cost less gets no page.
+constexpr std::uint64_t min_spent_bytes = 16 * bytes_per_reply;
+/// A table that grows earns this share of its reads' cost for the replacement of its outdated pages, each of
+/// which also costs as much as a read.
+constexpr std::uint64_t refetch_divisor = 4;
 
 constexpr std::size_t max_request_count = 32;
 constexpr std::size_t max_demand_count = 4096;
@@ -28,10 +30,11 @@ constexpr Duration reclamation_interval = 10ms;
 }  // namespace
 
 PageFetcher::PageFetcher(MemberContext& context, Messenger& messenger, const RoutingTable& routes,
-                         ObjectGateway& gateway)
+                         const RequestLoad& load, ObjectGateway& gateway)
     : context_(context),
       messenger_(messenger),
       routes_(routes),
+      load_(load),
       gateway_(gateway),
       cache_(gateway.get_page_cache()) {
   messenger.register_handler(this, &PageFetcher::on_page_reply);
@@ -40,14 +43,18 @@ PageFetcher::PageFetcher(MemberContext& context, Messenger& messenger, const Rou
 void PageFetcher::on_view() {
   const View& view = context_.get_view();
   gateway_.set_table_generations(view.run_id, view.table_generations);
-  if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
+  phase_index_ = view.phase.index;
+  if (generations_.merge(view.table_generations)) {
     demands_.clear();
   }
 }
 
 bool PageFetcher::charge_fetch(Demand& demand, const TablePage* cached_page) const {
   if (cached_page == nullptr) {
-    return demand.reply_count >= min_reply_count &&
+    // A node may never read most of a large table, so it waits until its reads have cost as much as all
+    // pages. It fetches one page to learn that size.
+    return demand.spent_bytes >= std::max(min_spent_bytes, demand.estimated_table_bytes) &&
+           (demand.estimated_table_bytes > 0 || request_deadlines_.empty()) &&
            demand.estimated_table_bytes / max_table_to_cache_ratio <= *max_bytes_;
   }
   const std::uint64_t cost = cached_page->bytes.size() + bytes_per_reply;
@@ -73,8 +80,9 @@ void PageFetcher::on_remote_hit(const Call& call, std::size_t entry_size, NodeId
   if (const std::pair reply(now, route.shard); std::exchange(demand.last_reply, reply) == reply) {
     return;
   }
-  ++demand.reply_count;
-  demand.refetch_credit_bytes += cached_page != nullptr ? refetch_bytes_per_reply : 0;
+  const std::uint64_t cost = load_.has_bulk_calls() ? bytes_per_relayed_reply : bytes_per_reply;
+  demand.spent_bytes += cost;
+  demand.refetch_credit_bytes += cached_page != nullptr ? cost / refetch_divisor : 0;
   std::erase_if(request_deadlines_, [now](const auto& entry) { return entry.second <= now; });
   if (request_deadlines_.size() < max_request_count && !request_deadlines_.contains(route.shard) &&
       charge_fetch(demand, cached_page) && cache_.reserve_page(table, *max_bytes_)) {

@@ -5,6 +5,7 @@
 #include "membership/messenger.hpp"
 #include "object_store/routing_table.hpp"
 #include "objects/gateway.hpp"
+#include "objects/request_load.hpp"
 #include "objects/table_messages.hpp"
 
 namespace lifeline::detail {
@@ -14,7 +15,7 @@ namespace lifeline::detail {
 class PageFetcher {
  public:
   PageFetcher(MemberContext& context, Messenger& messenger, const RoutingTable& routes,
-              ObjectGateway& gateway);
+              const RequestLoad& load, ObjectGateway& gateway);
 
   void on_view();
   void poll();
@@ -24,12 +25,12 @@ class PageFetcher {
   void on_remote_hit(const Call& call, std::size_t entry_size, NodeId replica);
 
  private:
-  /// What the tasks of this phase have spent on remote reads of one table.
+  /// What the tasks have spent on remote reads of one table, since the latest `destroy` of any.
   struct Demand {
     std::pair<Time, ShardId> last_reply;  ///< The hits of one reply count once.
-    std::uint64_t reply_count = 0;
+    std::uint64_t spent_bytes = 0;        ///< Their cost, as the size of the pages that cost as much.
     std::uint64_t refetch_credit_bytes = 0;
-    std::uint64_t estimated_table_bytes = 0;
+    std::uint64_t estimated_table_bytes = 0;  ///< 0 until the first page.
   };
 
   /// Returns whether the reads so far justify the transfer of a page, which replaces `cached_page` if there
@@ -42,9 +43,11 @@ class PageFetcher {
   MemberContext& context_;
   Messenger& messenger_;
   const RoutingTable& routes_;
+  const RequestLoad& load_;
   ObjectGateway& gateway_;
   PageCache& cache_;
   std::uint64_t phase_index_ = 0;
+  TableGenerations generations_;
   std::map<TableId, Demand> demands_;
   std::map<ShardId, Time> request_deadlines_;  ///< A shard has one request at most.
   /// Until the first check, the cache keeps what it has from an earlier membership.

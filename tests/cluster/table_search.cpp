@@ -33,6 +33,7 @@ struct TableSearch {
   std::uint64_t value_size = 0;
   std::uint64_t table_count = 1;
   std::uint64_t sleep_us = 0;
+  bool is_batched = false;
   std::string control_path;
   lifeline::GlobalRef<lifeline::Table<std::uint64_t, std::string>> table{"table"};
 
@@ -41,6 +42,7 @@ struct TableSearch {
     arguments.add("--value-size", "Further bytes of an entry", value_size);
     arguments.add("--table-count", "Number of tables", table_count, 1);
     arguments.add("--sleep-us", "Duration of a reading task", sleep_us);
+    arguments.add_flag("--batch-reads", "A task starts all its reads before it waits for one", is_batched);
     arguments.add("--control", "The file that ends the repetition of the reading tasks", control_path);
   }
 
@@ -74,11 +76,22 @@ struct TableSearch {
   /// Returns false if the task must be repeated.
   bool read_entries(const std::vector<std::uint64_t>& indices, Context& context) const {
     const auto salt = static_cast<std::uint64_t>(std::chrono::steady_clock::now().time_since_epoch().count());
-    for (const std::uint64_t index : indices) {
-      const std::uint64_t key = ((index + salt) * 0x9E3779B97F4A7C15U >> 20U) % key_count;
-      check_entry(key,
-                  index % 2 == 0 ? table.find(context, key) : table.find_async(context, key).get_result(),
-                  context);
+    const auto get_key = [&](std::uint64_t index) {
+      return ((index + salt) * 0x9E3779B97F4A7C15U >> 20U) % key_count;
+    };
+    if (is_batched) {
+      const auto entries = lifeline::run_batch(
+          indices, [&](std::uint64_t index) { return table.find_async(context, get_key(index)); });
+      for (std::size_t offset = 0; offset < indices.size(); ++offset) {
+        check_entry(get_key(indices[offset]), entries[offset], context);
+      }
+    } else {
+      for (const std::uint64_t index : indices) {
+        const std::uint64_t key = get_key(index);
+        check_entry(key,
+                    index % 2 == 0 ? table.find(context, key) : table.find_async(context, key).get_result(),
+                    context);
+      }
     }
     std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
     return control_path.empty() || std::filesystem::exists(control_path);

@@ -121,6 +121,90 @@ TEST_P(LargeJob, ProposalsAndTheirRepliesTakeTwoHops) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+class TableBatches : public LargeJob {
+ protected:
+  static constexpr std::uint64_t keys_per_node = 500;
+
+  /// Each node starts one call for each of its keys at once. Returns the calls in the order of the keys.
+  std::vector<CallPointer> start_calls(Opcode opcode) {
+    std::vector<CallPointer> calls;
+    for (Process* process : get_cluster().get_live_processes()) {
+      for (std::uint64_t count = 0; count < keys_per_node; ++count) {
+        const Bytes key = encode(std::uint64_t{calls.size()});
+        calls.push_back(make_call(make_entry_key(make_address("table"), key),
+                                  get_type_id<Table<std::uint64_t, std::uint64_t>>(), opcode,
+                                  opcode == Opcode::read ? Bytes() : key));
+        process->get_objects().get_access().start_call(calls.back(), false);
+      }
+    }
+    return calls;
+  }
+
+  static void expect_entries(const std::vector<CallPointer>& calls) {
+    for (std::uint64_t key = 0; key < calls.size(); ++key) {
+      ASSERT_TRUE(calls[key]->is_done != 0 && calls[key]->result == encode(key)) << "key " << key;
+    }
+  }
+
+  /// Records the recipients of object requests and replies that take no relay, and of hedged reads.
+  PeerSets record_direct_peers(Duration duration) {
+    return record_peers({MessageType::object_request, MessageType::object_reply, MessageType::entry_request},
+                        duration);
+  }
+};
+
+TEST_P(TableBatches, InsertionsAndReadsTakeTwoHopsAndFetchNoPage) {
+  get_settings().workload.uses_objects = true;
+  get_settings().network.minimum_delay = 3ms;  // Every call then outlasts the least delay of a hedged read.
+  start_run(node_count, 12s);
+  get_cluster().run_for(2s);
+  for (const Opcode opcode : {Opcode::get_or_insert, Opcode::read}) {
+    const std::vector<CallPointer> calls = start_calls(opcode);
+    EXPECT_THAT(record_direct_peers(500ms), testing::IsEmpty());
+    expect_entries(calls);
+  }
+  EXPECT_EQ(count_branch("page_cached"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, InsertionsInACrashedRelayAreSentAgain) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  std::vector<CallPointer> calls = start_calls(Opcode::get_or_insert);
+  wait_for_branch("bulk_calls_relayed");
+  wait_for_second_hop(MessageType::object_request);
+  get_faults().crash_processes({get_cluster().get_live_processes().back()}, CloseMode::silent);
+  calls.resize(calls.size() - keys_per_node);
+  get_cluster().run_for(6s);
+  expect_entries(calls);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, PausedNodeDelaysNoHit) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  start_calls(Opcode::get_or_insert);
+  get_cluster().run_for(500ms);
+  get_faults().pause_processes({get_cluster().get_live_processes().back()}, 1500ms);
+  std::vector<CallPointer> calls = start_calls(Opcode::read);
+  calls.resize(calls.size() - keys_per_node);
+  get_cluster().run_for(200ms);
+  expect_entries(calls);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, ObjectPoolWaitsForOneMemberForEachShard) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.initial_node_count = 1000;
+  get_settings().job.object_shard_count = node_count;
+  get_settings().network.minimum_delay = 20ms;  // The founder's tasks call objects long before a join.
+  start_run(node_count, 12s);
+  wait_until([this] { return !make_routing_table(get_view(), node_count).routes.empty(); });
+  EXPECT_THAT(get_view().members, testing::SizeIs(node_count));
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TableBatches, get_scenario_seeds());
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeJob, get_scenario_seeds());
 
 }  // namespace

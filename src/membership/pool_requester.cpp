@@ -1,4 +1,4 @@
-#include "keys/pool_requester.hpp"
+#include "membership/pool_requester.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -4,8 +4,8 @@
 
 namespace lifeline::detail {
 
-/// Decides when a node with records asks for the key partitions. It waits for the nodes that are starting, so
-/// that the partitions are created in place. Otherwise the founder would fill all of them, and then copy them
+/// Decides when a node asks for the shards of a pool. It waits for the nodes that are starting, so
+/// that the shards are created in place. Otherwise the founder would fill all of them, and then copy them
 /// out over its one link. It also waits for the voters, so that no load precedes their election.
 class PoolRequester {
  public:
@@ -13,7 +13,7 @@ class PoolRequester {
 
   void on_view();
 
-  /// Call it in each poll while this node has records and the view has no partition.
+  /// Call it in each poll while this node needs the pool and the view lacks it.
   bool is_request_due();
 
  private:
