@@ -58,7 +58,6 @@ class WorkerServer {
 
   BagReply serve_request(const LoadChunk& request) {
     access_.set_cache_epoch(request.cache_epoch);
-    may_have_result_ |= request.chunk.get_view().starts_with(static_cast<char>(ChunkKind::bag_and_result));
     bag_->load_chunk(request.chunk.get_view());
     return add_status({});
   }
@@ -72,7 +71,6 @@ class WorkerServer {
         .inspection_mutex = &inspection_mutex_,
         .task_signals = request.expected_signal ? &signals_->task_signals : nullptr,
         .execution_number = request.execution_number};
-    may_have_result_ = true;
     origin_.running_bag = bag_.get();
     const std::uint64_t task_count = bag_->process_tasks(condition);
     origin_.running_bag = nullptr;
@@ -98,7 +96,7 @@ class WorkerServer {
         reply.held_bag = bag_->spill_and_encode(reply.released_bags);
         [[fallthrough]];
       case BagOperation::take_output:
-        reply.output = {.result = std::exchange(may_have_result_, false) ? bag_->take_result() : Bytes(),
+        reply.output = {.result = bag_->take_result(),  // A split can change it without a task.
                         .solutions = bag_->take_solutions(),
                         .key_records = bag_->take_key_records(),
                         .deferred_updates = access_.take_deferred_updates()};
@@ -149,7 +147,6 @@ class WorkerServer {
   RemoteAccess access_;
   Phase phase_;
   std::unique_ptr<WorkerBag> bag_;
-  bool may_have_result_ = false;  ///< Spares the encoding of a large identity.
   TaskOrigin origin_;
   std::mutex inspection_mutex_;  ///< No other thread takes it.
 };
