@@ -76,6 +76,7 @@ struct Problem {
   lifeline::BranchAndBoundOptions<Space::Value> options;
 
   void declare_arguments(lifeline::Arguments& arguments);
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
   [[nodiscard]] auto make_search() const {
     return lifeline::BranchAndBound(Space(instance, options.has_list()), options);
   }

@@ -16,6 +16,7 @@ struct Problem {
   Kernel widest_kernel = Kernel::avx512;
 
   void declare_arguments(lifeline::Arguments& arguments);
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
   [[nodiscard]] std::variant<BatchedSearch, TimedSearch> make_search() const;
 };
 

@@ -1,4 +1,3 @@
-#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -11,8 +10,6 @@
 #include "client/job_status.hpp"
 #include "client/search_status.hpp"
 #include "os/console.hpp"
-#include "storage/run_liveness.hpp"
-#include "storage/saved_work.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -85,7 +82,7 @@ ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
 }  // namespace
 
 CommandAction define_status_command(CLI::App& command) {
-  const auto job = add_job_options(command, min_stale_timeout + contact_refresh_interval);
+  const auto job = add_job_options(command, 5s);
   const auto options = std::make_shared<StatusOptions>();
   command.add_flag("--json", options->prints_json, "Print one JSON object per status");
   command.add_flag("--watch", options->is_watching, "Repeat until the job ends");
@@ -93,14 +90,7 @@ CommandAction define_status_command(CLI::App& command) {
                    "Omit the progress estimate of --watch, for which nodes run copies of some tasks");
   add_duration_option(command, "--interval-s", "Time between the updates of --watch", options->interval, 1s,
                       0.01);
-  return [job, options] {
-    try {
-      return print_status(*job, *options);
-    } catch (const MembersExitedError& error) {
-      throw JobUnreachableError(fmt::format("{}; all have exited, and any new node resumes the job; {}",
-                                            error.what(), describe_saved_work(*job->location.directory)));
-    }
-  };
+  return [job, options] { return print_status(*job, *options); };
 }
 
 }  // namespace lifeline::detail

@@ -16,11 +16,9 @@
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/shell_quoting.hpp"
-#include "os/signals.hpp"
 #include "os/system.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recovery_files.hpp"
-#include "storage/saved_work.hpp"
 #include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
@@ -101,13 +99,11 @@ class Submitter {
         owner_path_(directory.get_path() / "slurm" / "submitter"),
         owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {
     replace_file(owner_path_, owner_);
-    const DirectoryState state = directory.read_unchecked_state();
-    unchecked_run_number_ = state.run_number + (state.run_number == 0 || state.run_end ? 1 : 0);
   }
 
   [[nodiscard]] bool has_adopted_jobs() const { return allocation_.has_adopted_jobs(); }
 
-  /// Returns nothing if another submitter has taken over, or a time limit has suspended the search.
+  /// Returns nothing if another submitter has taken over.
   std::optional<ResultDocument> run_until_result() {
     for (Time poll_time{};;
          std::this_thread::sleep_for(std::min(result_poll_interval, options_.poll_interval))) {
@@ -116,13 +112,6 @@ class Submitter {
         if (std::optional<ResultDocument> result = directory_.read_result()) {
           cancel_remaining_jobs();
           return result;
-        }
-        if (is_poll_due && poll_time_limit()) {
-          cancel_remaining_jobs();
-          print_diagnostic(
-              fmt::format("the job is suspended: {}; {}; to resume it, run the same command again",
-                          time_limit_cause, describe_saved_work(directory_)));
-          return std::nullopt;
         }
         if (is_poll_due && !poll_as_owner()) {
           return std::nullopt;
@@ -148,18 +137,6 @@ class Submitter {
     void record_failure() { retry_time = get_monotonic_time() + backoff.take_delay(); }
     [[nodiscard]] bool has_expired() const { return get_monotonic_time() >= retry_time; }
   };
-
-  /// Whether a node's `--time-limit-s` has ended a run. A queued job may since have started the next.
-  bool poll_time_limit() {
-    const std::uint32_t latest_run_number = directory_.read_unchecked_state().run_number;
-    for (std::uint32_t run_number = unchecked_run_number_; run_number <= latest_run_number; ++run_number) {
-      unchecked_run_number_ = run_number;
-      if (directory_.read_run_end(run_number).value_or(RunEnd{}).cause == time_limit_cause) {
-        return true;
-      }
-    }
-    return false;
-  }
 
   /// Returns false if another submitter has taken over.
   bool poll_as_owner() {
@@ -288,8 +265,7 @@ class Submitter {
   std::filesystem::path owner_path_;
   std::string owner_;
   std::string printed_line_ = "0 running, 0 pending";
-  std::uint64_t task_count_ = 0;            ///< The search's, at the latest check of its progress.
-  std::uint32_t unchecked_run_number_ = 0;  ///< The first whose end poll_time_limit() has yet to read.
+  std::uint64_t task_count_ = 0;  ///< The search's, at the latest check of its progress.
   unsigned failure_count_ = 0;
   bool has_had_jobs_ = false;
   bool has_new_submission_ = false;

@@ -4,7 +4,8 @@
 
 #include <set>
 
-#include "program/static_variable_error.hpp"
+#include "os/system.hpp"
+#include "program/instance_verification.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -12,6 +13,9 @@ namespace {
 
 /// Workers alternate between the chunks of the instances that have spread, and `make_search` may be slow.
 constexpr std::size_t max_recent_program_count = 32;
+
+/// Every node spends up to this much CPU time on the verification before it joins.
+constexpr std::chrono::seconds max_verification_duration{10};
 
 }  // namespace
 
@@ -31,22 +35,37 @@ void InstanceSet::verify_samples() const {
   if (find_fingerprint()) {
     return;
   }
-  // The first may assign to each static variable the value that it has already.
+  InstanceVerification verification;  // NOLINT(misc-const-correctness): `make_search` begins it.
   std::uint64_t fingerprint = problem_hash_;
   for (const InstanceIndex index : std::set{InstanceIndex{0}, get_count() - 1}) {
-    fingerprint = hash_pair(fingerprint, compute_sample_fingerprint(index));
+    fingerprint = hash_pair(fingerprint, compute_fingerprint(index, ProblemRole::sample_instance));
+    verification.verify_variables();
+  }
+  if (verification.is_required()) {
+    verify_other_instances(verification);
   }
   const std::scoped_lock lock(mutex_);
   fingerprint_ = fingerprint;
 }
 
-std::uint64_t InstanceSet::compute_sample_fingerprint(InstanceIndex index) const {
-  const std::shared_ptr<const Program> program = make_program(index, ProblemRole::sample_instance);
+// Later, the writes of `make_search` could not be told from those of running tasks.
+void InstanceSet::verify_other_instances(const InstanceVerification& verification) const {
+  const Duration deadline = get_thread_cpu_time() + max_verification_duration;
+  for (InstanceIndex index = 1; index + 1 < get_count(); ++index) {
+    if (get_thread_cpu_time() > deadline) {
+      InstanceVerification::refuse_instances(
+          fmt::format("{} s of `make_search` have verified only {} of the {} instances",
+                      max_verification_duration.count(), index + 1, get_count()));
+    }
+    std::ignore = compute_fingerprint(index, ProblemRole::instance);
+    verification.verify_variables();
+  }
+}
+
+std::uint64_t InstanceSet::compute_fingerprint(InstanceIndex index, ProblemRole role) const {
+  const std::shared_ptr<const Program> program = make_program(index, role);
   try {
     program->construct_search();
-  } catch (const StaticVariableError& error) {
-    throw InputError(describe_instance_conflict(
-        fmt::format("static variables that depend on its problem ({})", error.what())));
   } catch (...) {
     return 0;  // The instance fails alone. A node on which only this has happened is refused.
   }

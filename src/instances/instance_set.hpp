@@ -10,6 +10,8 @@
 
 namespace lifeline::detail {
 
+class InstanceVerification;
+
 /// Returns the error for a search with `feature`, which an instance cannot have.
 std::string describe_instance_conflict(std::string_view feature);
 
@@ -22,7 +24,8 @@ class InstanceSet {
   [[nodiscard]] InstanceIndex get_count() const { return list_.get_count(); }
   [[nodiscard]] const std::shared_ptr<const Program>& get_prototype() const { return prototype_; }
 
-  /// Constructs the sample instances, before any task. Throws InputError if they set static variables.
+  /// Constructs the sample instances, before any task. Throws InputError if any instance sets static
+  /// variables.
   void verify_samples() const;
   /// Empty until verify_samples() has returned.
   [[nodiscard]] std::optional<std::uint64_t> find_fingerprint() const;
@@ -33,7 +36,8 @@ class InstanceSet {
 
  private:
   [[nodiscard]] std::shared_ptr<Program> make_program(InstanceIndex index, ProblemRole role) const;
-  [[nodiscard]] std::uint64_t compute_sample_fingerprint(InstanceIndex index) const;
+  [[nodiscard]] std::uint64_t compute_fingerprint(InstanceIndex index, ProblemRole role) const;
+  void verify_other_instances(const InstanceVerification& verification) const;
   [[nodiscard]] std::shared_ptr<const Program> find_or_make_program(InstanceIndex index,
                                                                     bool is_recurring) const;
 

@@ -22,6 +22,7 @@
 #include "object_store/type_registry.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
+#include "os/initial_memory.hpp"
 #include "os/memory.hpp"
 #include "os/process_setup.hpp"
 #include "os/program_fingerprint.hpp"
@@ -488,6 +489,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
   count_main_call();
   destroy_previous_node();
+  record_initial_memory(program.get(), __builtin_frame_address(0));
   program = add_instance_support(std::move(program));
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);

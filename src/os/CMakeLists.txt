@@ -11,6 +11,7 @@ lifeline_add_layer(os
     file_system.cpp
     files.cpp
     heap_blocks.cpp
+    initial_memory.cpp
     math_fingerprint.cpp
     memory.cpp
     parallel_loop.cpp

@@ -98,10 +98,11 @@ std::vector<std::string> ElfFile::list_imported_symbols() const {
 std::vector<ElfFile::Variable> ElfFile::list_writable_variables() const {
   std::vector<Variable> variables;
   visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
-    if (ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && symbol.st_shndx < sections_.size() &&
-        (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
+    const bool is_thread_local = ELF64_ST_TYPE(symbol.st_info) == STT_TLS;
+    if ((ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT || is_thread_local) &&
+        symbol.st_shndx < sections_.size() && (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
       variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size,
-                           ELF64_ST_BIND(symbol.st_info) == STB_LOCAL});
+                           ELF64_ST_BIND(symbol.st_info) == STB_LOCAL, is_thread_local});
     }
   });
   return variables;

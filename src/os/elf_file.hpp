@@ -20,9 +20,10 @@ class ElfFile {
  public:
   struct Variable {
     std::string name;
-    std::uintptr_t address = 0;  ///< Relative to the load address.
+    std::uintptr_t address = 0;  ///< Relative to the load address, or to the block of a thread.
     std::size_t size = 0;
     bool is_local = false;
+    bool is_thread_local = false;
   };
 
   /// Throws std::system_error.
@@ -42,7 +43,7 @@ class ElfFile {
   /// False for a stripped file.
   [[nodiscard]] bool has_symbol_table() const;
 
-  /// Omits thread-local variables, and in a stripped file those that are not exported.
+  /// In a stripped file, it omits those that are not exported.
   [[nodiscard]] std::vector<Variable> list_writable_variables() const;
 
  private:

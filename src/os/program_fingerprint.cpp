@@ -134,7 +134,8 @@ std::vector<ProgramObject> open_program_objects() {
   std::vector<ProgramObject> objects;
   for (const dl_phdr_info& object : list_loaded_objects()) {
     if (objects.empty() || (*object.dlpi_name != '\0' && !is_ignored_library(object.dlpi_name))) {
-      objects.push_back({ElfFile(objects.empty() ? executable_link : object.dlpi_name), object.dlpi_addr});
+      objects.push_back({ElfFile(objects.empty() ? executable_link : object.dlpi_name), object.dlpi_addr,
+                         object.dlpi_tls_data});
     }
   }
   return objects;

@@ -19,6 +19,7 @@ std::set<std::string> list_imported_symbols();
 struct ProgramObject {
   ElfFile file;
   std::uintptr_t load_address = 0;
+  const void* thread_block = nullptr;  ///< The calling thread's variables, unless it has none yet.
 };
 
 /// Returns the executable, and then the loaded libraries that are neither the platform's nor ignored.

@@ -1,20 +1,26 @@
 #include "os/static_variables.hpp"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/core/demangle.hpp>
+#include <cctype>
+#include <map>
 #include <string_view>
 #include <unordered_set>
 
-#include "os/heap_blocks.hpp"
+#include "os/initial_memory.hpp"
 #include "os/program_fingerprint.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
+
+/// A larger variable is usually a table, some of whose numbers may resemble addresses.
+constexpr std::size_t max_pointer_holder_size = 64;
+/// The pointer to an array whose first index is 1 precedes its block by one element.
+constexpr std::size_t max_element_size = 64;
 
 /// Whether the variable is in an unnamed namespace of this library, which only its source files have.
 bool is_library_local(const ElfFile::Variable& variable) {
@@ -35,10 +41,34 @@ bool is_archive_variable(const ElfFile::Variable& variable, bool follows_program
   return is_listed("global") || (variable.is_local && follows_program && is_listed("local"));
 }
 
+/// Whether a variable of a template has an argument that the program defines, as `std::hash<Board>::table`.
+bool has_program_argument(const std::string& mangled_name) {
+  constexpr std::string_view known_names =
+      " std boost __gnu_cxx lifeline lifeline_asio lifeline_fmt lifeline_CLI lifeline_nlohmann bool char "
+      "wchar_t char8_t char16_t char32_t short int long __int128 float double signed unsigned void const "
+      "volatile true false decltype nullptr auto noexcept abi lambda ";
+  const std::string name = boost::core::demangle(mangled_name.c_str());
+  const auto is_word_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_';
+  };
+  for (auto end = std::ranges::find(name, '<'); end != name.end();) {
+    const auto begin = std::find_if(end, name.end(), is_word_character);
+    end = std::find_if_not(begin, name.end(), is_word_character);
+    if (begin != end && begin[-1] != ':' && std::isdigit(*begin) == 0 &&
+        !std::string_view(name.begin(), begin).ends_with("::(anonymous ") &&
+        !std::string_view(name.begin(), begin).ends_with("::(") &&
+        known_names.find(fmt::format(" {} ", std::string_view(begin, end))) == std::string_view::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
-bool is_runtime_variable(std::string_view name) {
+bool is_runtime_variable(const std::string& mangled_name) {
+  std::string_view name = mangled_name;
   if (name.find("@GLIBC") != std::string_view::npos || name.ends_with("$got") ||
-      name == "_GLOBAL_OFFSET_TABLE_") {
+      name == "_GLOBAL_OFFSET_TABLE_" || name == "__tls_guard") {
     return true;
   }
   if (!name.starts_with("_Z")) {
@@ -46,19 +76,94 @@ bool is_runtime_variable(std::string_view name) {
   }
   // These letters introduce a guard variable, a temporary, a local name and a nested name.
   name.remove_prefix(std::min(name.find_first_not_of("_GVRZNKO"), name.size()));
-  constexpr std::array namespaces{
-      "8lifeline", "13lifeline_asio", "12lifeline_fmt", "12lifeline_CLI", "17lifeline_nlohmann", "5boost",
-      "St",        "9__gnu_cxx"};
-  return std::ranges::any_of(namespaces, [name](const char* prefix) { return name.starts_with(prefix); });
+  const auto is_prefix = [name](const char* prefix) { return name.starts_with(prefix); };
+  constexpr std::array private_namespaces{"8lifeline", "13lifeline_asio", "12lifeline_fmt", "12lifeline_CLI",
+                                          "17lifeline_nlohmann"};
+  constexpr std::array shared_namespaces{"5boost", "St", "9__gnu_cxx"};
+  return std::ranges::any_of(private_namespaces, is_prefix) ||
+         (std::ranges::any_of(shared_namespaces, is_prefix) && !has_program_argument(mangled_name));
 }
 
-/// Clang links the variables of a sanitizer into the executable, and counts the red zones as parts of
-/// variables.
-bool has_sanitizer() {
-  return ::dlsym(RTLD_DEFAULT, "__sanitizer_set_report_path") != nullptr;
+/// Virtual tables and type information are in writable sections.
+bool is_constant(const ElfFile::Variable& variable) {
+  return variable.name.starts_with("_ZT");
 }
 
 }  // namespace
+
+/// Follows the words of the variables, and of each block that those lead to.
+class StaticVariables::BlockCollector {
+ public:
+  explicit BlockCollector(StaticVariables& values) : values_(&values) {}
+
+  void collect_blocks() {
+    for (const Region& variable : values_->variables_) {
+      follow_words(variable, true);
+    }
+    // NOLINTNEXTLINE(modernize-loop-convert): the vector grows.
+    for (std::size_t index = 0; index < values_->blocks_.size(); ++index) {
+      follow_words(values_->blocks_[index], false);
+    }
+    const auto is_unverifiable = [this](const Region& variable) {
+      bool has_unknown_target = false;
+      visit_words(variable.memory.size() <= max_pointer_holder_size ? variable.memory : BytesView(),
+                  [&](std::uintptr_t address) {
+                    has_unknown_target |= !find_collected_block(address) &&
+                                          !find_collected_block(address + max_element_size) &&
+                                          InitialMemory::is_in_mapping(address);
+                  });
+      return has_unknown_target;
+    };
+    if (const auto variable = std::ranges::find_if(values_->variables_, is_unverifiable);
+        variable != values_->variables_.end()) {
+      values_->unverifiable_index_ = variable->variable_index;
+    }
+  }
+
+ private:
+  static void visit_words(BytesView memory, const auto& visit) {
+    for (std::size_t end = sizeof(std::uintptr_t); end <= memory.size(); end += sizeof(std::uintptr_t)) {
+      visit(load_word(get_address(memory.data()) + end - sizeof(std::uintptr_t)));
+    }
+  }
+
+  void follow_words(const Region region, bool is_variable) {  // A copy, because `blocks_` grows.
+    // The unused words of a stack are dangling pointers to the runtime's blocks.
+    const bool is_stack = InitialMemory::find_stack(get_address(region.memory.data())).has_value();
+    std::optional<BytesView> previous_block;
+    visit_words(region.memory, [&](std::uintptr_t address) {
+      if (const auto block = is_stack ? std::nullopt : heap_.find_block(address)) {
+        add_block(region, previous_block = block);
+      } else if (!previous_block || address - get_address(previous_block->data()) > previous_block->size()) {
+        // It is not the end of a vector, which the next block would follow.
+        add_block(region, initial_memory_.find_block(address));
+        add_block(region, is_stack ? std::nullopt : initial_memory_.find_block(address + max_element_size));
+        add_block(region, is_variable ? InitialMemory::find_stack(address) : std::nullopt);
+      }
+    });
+  }
+
+  void add_block(const Region& source, std::optional<BytesView> block) {
+    if (block && blocks_by_address_.emplace(get_address(block->data()), *block).second) {
+      values_->blocks_.push_back({source.variable_index, *block, hash_bytes(*block)});
+    }
+  }
+
+  /// The block may also end at `address`.
+  [[nodiscard]] std::optional<BytesView> find_collected_block(std::uintptr_t address) const {
+    const auto next = blocks_by_address_.upper_bound(address);
+    if (next == blocks_by_address_.begin()) {
+      return std::nullopt;
+    }
+    const auto [start, block] = *std::prev(next);
+    return address - start <= block.size() ? std::optional(block) : std::nullopt;
+  }
+
+  StaticVariables* values_;
+  HeapBlocks heap_;
+  InitialMemory initial_memory_{heap_};
+  std::map<std::uintptr_t, BytesView> blocks_by_address_;
+};
 
 std::optional<StaticVariables> StaticVariables::record_values() {
   StaticVariables values;
@@ -74,52 +179,47 @@ std::optional<StaticVariables> StaticVariables::record_values() {
     bool follows_program = false;
     for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
       follows_program |= is_library_local(variable);
-      if (!is_archive_variable(variable, follows_program) && !is_runtime_variable(variable.name)) {
-        // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
-        const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
-                               variable.size);
-        values.variables_.push_back({values.mangled_names_.size(), memory, hash_bytes(memory)});
-        values.mangled_names_.push_back(variable.name);
+      const std::uintptr_t base =
+          variable.is_thread_local ? get_address(object.thread_block) : object.load_address;
+      if ((base != 0 || !variable.is_thread_local) && !is_constant(variable) &&
+          !is_archive_variable(variable, follows_program) && !is_runtime_variable(variable.name)) {
+        const BytesView memory = view_memory(base + variable.address, variable.size);
+        values.variables_.push_back({values.symbols_.size(), memory, hash_bytes(memory)});
+        values.symbols_.push_back(variable);
       }
     }
   }
-  values.record_heap_blocks();
+  BlockCollector(values).collect_blocks();
   return values;
-}
-
-void StaticVariables::record_heap_blocks() {
-  const HeapBlocks heap;
-  std::unordered_set<std::uintptr_t> block_addresses;
-  const auto record_targets = [&](const Region region) {  // A copy, because `heap_blocks_` grows.
-    const auto begin = reinterpret_cast<std::uintptr_t>(region.memory.data());
-    for (std::size_t end = sizeof(begin); end <= region.memory.size(); end += sizeof(begin)) {
-      const std::uintptr_t address = load_word(begin + end - sizeof(begin));
-      if (const auto block = heap.find_block(address); block && block_addresses.insert(address).second) {
-        heap_blocks_.push_back({region.name_index, *block, hash_bytes(*block)});
-      }
-    }
-  };
-  std::ranges::for_each(variables_, record_targets);
-  for (std::size_t index = 0; index < heap_blocks_.size(); ++index) {  // NOLINT(modernize-loop-convert)
-    record_targets(heap_blocks_[index]);
-  }
 }
 
 std::optional<std::string> StaticVariables::find_changed_variable() const {
   const auto has_changed = [](const Region& region) { return hash_bytes(region.memory) != region.hash; };
-  const auto get_name = [this](const Region& region) {
-    return boost::core::demangle(mangled_names_[region.name_index].c_str());
-  };
   if (const auto variable = std::ranges::find_if(variables_, has_changed); variable != variables_.end()) {
-    return get_name(*variable);
+    return describe_variable(variable->variable_index);
   }
-  const HeapBlocks heap;
-  const auto block = std::ranges::find_if(heap_blocks_, [&](const Region& region) {
+  const auto block = std::ranges::find_if(blocks_, [&](const Region& region) {
+    if (!is_mapped(region.memory) || !has_changed(region)) {
+      return false;
+    }
     // An owner would have changed with the block's release, so only a dangling pointer led to a freed one.
-    const auto memory = heap.find_block(reinterpret_cast<std::uintptr_t>(region.memory.data()));
-    return memory && memory->size() == region.memory.size() && has_changed(region);
+    const std::uintptr_t address = get_address(region.memory.data());
+    const auto memory = HeapBlocks().find_block(address);
+    return InitialMemory::find_stack(address) || (memory && memory->size() == region.memory.size());
   });
-  return block != heap_blocks_.end() ? std::optional(get_name(*block)) : std::nullopt;
+  return block != blocks_.end() ? std::optional(describe_variable(block->variable_index)) : std::nullopt;
+}
+
+std::optional<std::string> StaticVariables::find_unverifiable_variable() const {
+  return unverifiable_index_ ? std::optional(describe_variable(*unverifiable_index_)) : std::nullopt;
+}
+
+std::string StaticVariables::describe_variable(std::size_t index) const {
+  const ElfFile::Variable& symbol = symbols_[index];
+  const std::string name = boost::core::demangle(symbol.name.c_str());
+  return symbol.is_thread_local
+             ? fmt::format("the thread_local variable `{}`, of which each worker has its own,", name)
+             : fmt::format("the static variable `{}`", name);
 }
 
 }  // namespace lifeline::detail

@@ -6,31 +6,38 @@
 #include <vector>
 
 #include "lifeline/detail/bytes.hpp"
+#include "os/elf_file.hpp"
 
 namespace lifeline::detail {
 
-/// The values of the program's own writable static variables at one time, with the heap blocks that they own
+/// The values of the program's own writable static variables at one time, with the memory that they point to
 /// (journal/declared-derived-data.md).
 class StaticVariables {
  public:
   /// Returns nothing if the executable has no symbol table, or contains the C library.
   static std::optional<StaticVariables> record_values();
 
-  /// Returns the name of a variable whose bytes have changed since record_values().
+  /// Describes a variable whose bytes have changed since record_values(), as "the static variable `x`". Only
+  /// the thread that has recorded the values may call it.
   [[nodiscard]] std::optional<std::string> find_changed_variable() const;
+
+  /// Describes a variable that points to memory of unknown extent, such as that of `mmap`.
+  [[nodiscard]] std::optional<std::string> find_unverifiable_variable() const;
 
  private:
   struct Region {
-    std::size_t name_index = 0;
+    std::size_t variable_index = 0;
     BytesView memory;
     std::uint64_t hash = 0;
   };
+  class BlockCollector;
 
-  void record_heap_blocks();
+  [[nodiscard]] std::string describe_variable(std::size_t index) const;
 
-  std::vector<std::string> mangled_names_;
+  std::vector<ElfFile::Variable> symbols_;
   std::vector<Region> variables_;
-  std::vector<Region> heap_blocks_;
+  std::vector<Region> blocks_;
+  std::optional<std::size_t> unverifiable_index_;
 };
 
 }  // namespace lifeline::detail

@@ -11,8 +11,8 @@
 #include "lifeline/detail/program.hpp"
 #include "os/math_fingerprint.hpp"
 #include "os/static_variables.hpp"
+#include "program/instance_verification.hpp"
 #include "program/single_thread.hpp"
-#include "program/static_variable_error.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -22,6 +22,7 @@ constexpr std::size_t min_zeroed_stack_size = std::size_t{64} << 10U;
 constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 
 std::atomic<bool> has_passed_static_check = false;
+thread_local InstanceVerification* current_verification = nullptr;
 
 [[noreturn]] void require_static_declaration(std::string_view cause) {
   throw InputError(fmt::format(
@@ -31,29 +32,74 @@ std::atomic<bool> has_passed_static_check = false;
       cause));
 }
 
+/// Returns the values, or why they do not show each write.
+std::variant<StaticVariables, std::string> record_static_variables() {
+  std::optional<StaticVariables> variables = StaticVariables::record_values();
+  if (!variables) {
+    return "the executable is stripped or statically linked, so its static variables are unknown";
+  }
+  if (const std::optional<std::string> variable = variables->find_unverifiable_variable()) {
+    return fmt::format("{} points to memory that `malloc` has not returned, so a write to it cannot be seen",
+                       *variable);
+  }
+  return std::move(*variables);
+}
+
 }  // namespace
+
+InstanceVerification::InstanceVerification() {
+  current_verification = this;
+}
+
+InstanceVerification::~InstanceVerification() {
+  current_verification = nullptr;
+}
+
+void InstanceVerification::begin_verification() {
+  if (!values_) {
+    values_ = record_static_variables();
+  }
+}
+
+void InstanceVerification::verify_variables() const {
+  if (!values_) {
+    return;
+  }
+  if (const auto* const cause = std::get_if<std::string>(&*values_)) {
+    refuse_instances(*cause);
+  }
+  if (const auto variable = std::get<StaticVariables>(*values_).find_changed_variable()) {
+    refuse_instances(fmt::format("{} has changed during `make_search`", *variable));
+  }
+  has_passed_static_check = true;
+}
+
+void InstanceVerification::refuse_instances(std::string_view cause) {
+  throw InputError(fmt::format(
+      "--instances does not support a search with static variables that depend on its problem, and {}. Run "
+      "it "
+      "as a job of its own. If no such variable affects the result, give the problem `static auto "
+      "get_derived_data() {{ return std::tie(); }}`",
+      cause));
+}
 
 void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
                             ProblemRole role) {
-  const bool is_declared = declaration != StaticDeclaration::absent;
-  if (role == ProblemRole::instance || declaration == StaticDeclaration::irrelevant ||
-      (role == ProblemRole::job && is_declared)) {
+  if (role == ProblemRole::sample_instance && declaration != StaticDeclaration::irrelevant) {
+    current_verification->begin_verification();
+  }
+  if (role != ProblemRole::job || declaration != StaticDeclaration::absent) {
     return make_search();
   }
-  const std::optional<StaticVariables> variables = StaticVariables::record_values();
-  if (!variables && !is_declared) {
-    require_static_declaration(
-        "the executable is stripped or statically linked, so its static variables are unknown");
+  const auto values = record_static_variables();
+  if (const auto* const cause = std::get_if<std::string>(&values)) {
+    require_static_declaration(*cause);
   }
   make_search();
-  if (const std::optional<std::string> name = variables ? variables->find_changed_variable() : std::nullopt) {
-    const std::string cause = fmt::format("the static variable `{}` has changed during `make_search`", *name);
-    if (role == ProblemRole::job) {
-      require_static_declaration(cause);
-    }
-    throw StaticVariableError(cause);
+  if (const auto variable = std::get<StaticVariables>(values).find_changed_variable()) {
+    require_static_declaration(fmt::format("{} has changed during `make_search`", *variable));
   }
-  has_passed_static_check = variables.has_value();
+  has_passed_static_check = true;
 }
 
 bool has_excluded_static_writes() {

@@ -1,5 +1,6 @@
 // A minimization on a complete binary tree in which nothing is pruned, with the faults and features that
 // matter to `--instances`.
+#include <ctime>
 #include <filesystem>
 #include <lifeline/skeletons.hpp>
 #include <thread>
@@ -34,7 +35,7 @@ struct InstanceSpace {
     arguments.add("--task-us", "The duration of a task", task_duration_us);
     arguments.add("--gate", "Until this file exists, each task takes 20 ms longer", gate_path);
     arguments.add("--barrier", "Tasks wait until this file exists", barrier_path);
-    arguments.add("--fault", "make_search, task, report or static", fault);
+    arguments.add("--fault", "make_search, task, report, static or slow", fault);
     options.declare_arguments(arguments);
   }
 
@@ -50,6 +51,8 @@ struct InstanceSpace {
     throw_if_faulty("make_search");
     if (fault == "static") {
       static_offset = offset;
+    }
+    for (const std::clock_t start = std::clock(); fault == "slow" && std::clock() - start < CLOCKS_PER_SEC;) {
     }
     return lifeline::BranchAndBound(*this, options);
   }

@@ -59,8 +59,7 @@ def run_command(state, program, arguments):
     elif program == "scancel":
         ids = {argument for argument in arguments if not argument.startswith("--")}
         for job in known_jobs:
-            is_selected = job["id"] in ids if ids else options.get("--state", job["state"]) == job["state"]
-            if is_selected and job["state"] in ("RUNNING", "SUSPENDED"):
+            if job["id"] in ids and job["state"] in ("RUNNING", "SUSPENDED"):
                 job["state"] = "CANCELLED"
         return int(not ids <= {job["id"] for job in known_jobs})
     return 0

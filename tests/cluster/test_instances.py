@@ -235,6 +235,27 @@ def test_exception_on_a_leaving_node_fails_no_instance(cluster, monkeypatch, use
     assert get_result_lines(cluster, cluster.wait_for_result())[0]["result"]["task_count"] == 7
 
 
+def test_instances_end_after_their_worker_processes_have_left(cluster, monkeypatch):
+    """A leaver publishes its bag again without having run a task, which changes the instance's tokens."""
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    gate_path = cluster.directory / "gate"
+    path = write_instances(cluster, [f"16 --offset {index} --gate {gate_path}" for index in range(2)])
+    founder = cluster.start_node("--instances", path, "--checkpoint-interval-ms", 10, worker_count=1)
+    founder.wait_for_event("joined")
+    for _ in range(20):
+        cluster.remove_nodes(cluster.start_busy_nodes(2, worker_count=4))
+    gate_path.touch()
+    lines = get_result_lines(cluster, cluster.wait_for_result())
+    assert lines == [make_expected_line(index, 16, index) for index in range(2)]
+
+
+def test_instances_that_take_too_long_to_verify_need_a_declaration(cluster):
+    path = write_instances(cluster, ["1", *["1 --fault slow"] * 20, "1"])
+    process = cluster.run_process(PROGRAM, "sequential", "--instances", path)
+    process.assert_exit_code(2)
+    assert "of the 22 instances" in process.read_stderr() and "return std::tie();" in process.read_stderr()
+
+
 def test_worker_process_without_memory_fails_no_instance(cluster, monkeypatch):
     monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
     cluster.program = FEATURE_PROGRAM
@@ -279,6 +300,7 @@ def test_instance_with_an_unsupported_operation_fails_by_name(cluster):
         (FEATURE_PROGRAM, [f"5 --input {__file__}"], "a search with an `InputFile`"),
         (PROGRAM, ["5", "5 --order best-first"], "line 2: --instances does not support"),
         (PROGRAM, ["5 --fault static", "5 --fault static --offset 3"], "static_offset"),
+        (PROGRAM, ["5", "5 --fault static --offset 3", "5 --fault static", "5"], "static_offset"),
     ],
 )  # fmt: skip
 @pytest.mark.parametrize("command", ["sequential", "run"])

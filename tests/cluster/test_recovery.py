@@ -63,15 +63,6 @@ def test_killed_job_resumes_from_its_snapshot_on_another_node_count(cluster):
     assert assert_resumed(cluster, cluster.start_nodes(5), saved_task_count)["statistics"]["run_count"] == 2
 
 
-def test_status_of_a_killed_job_says_what_is_saved(cluster, search):
-    nodes = search.start_job(1)
-    cluster.take_snapshot()
-    cluster.kill_nodes(nodes)
-    process = cluster.run_process("lifeline", "status", "--job-dir", cluster.job_directory)
-    process.assert_exit_code(1)
-    assert "any new node resumes the job; snapshot 1 of run 1" in process.read_stderr()
-
-
 def test_periodic_snapshots_are_taken_and_old_ones_deleted(cluster):
     cluster.start_nodes(3, "--snapshot-interval-s", 0.1, *JOB)
     cluster.wait_for_status(lambda status: status["latest_snapshot"] >= 6, "six snapshots")

@@ -25,6 +25,33 @@ def test_error_names_the_static_variable(cluster, storage):
     assert_declaration_is_required(cluster.start_node(storage), f"{storage}_weight")
 
 
+POINTER_STORAGES = ["middle", "one_based", "mapped_middle", "mapped_one_based", "array_new", "stack"]
+VARIABLE_BY_STORAGE = {
+    **dict.fromkeys(POINTER_STORAGES, "weight_pointer` has changed"),
+    "matrix": "row_pointers` has changed",
+    "thread_local": "thread_weight`, of which each worker has its own",
+    "thread_local_vector": "thread_weights`, of which each worker has its own",
+    "specialization": "specialized_weight` has changed",
+    "mmap": "weight_pointer` points to memory that `malloc` has not returned",
+}
+
+
+@pytest.mark.parametrize("storage", VARIABLE_BY_STORAGE)
+def test_write_of_make_search_through_any_pointer_is_refused(cluster, monkeypatch, storage):
+    monkeypatch.setenv("WEIGHT_STORAGE", storage)
+    process = cluster.run_process("interior-pointer-search", "sequential")
+    assert_declaration_is_required(process, VARIABLE_BY_STORAGE[storage])
+
+
+@pytest.mark.parametrize("command", ["sequential", "run"])
+@pytest.mark.parametrize("storage", [*POINTER_STORAGES, "matrix"])
+def test_memory_that_make_search_only_reads_needs_no_declaration(cluster, monkeypatch, storage, command):
+    monkeypatch.setenv("WEIGHT_STORAGE", storage)
+    monkeypatch.setenv("IS_READ_ONLY", "1")
+    options = ["--workers", "1"] if command == "run" else []
+    cluster.run_process("interior-pointer-search", command, *options).assert_exit_code(0)
+
+
 def test_variable_with_the_name_of_one_in_a_dependency_is_checked(cluster):
     assert_declaration_is_required(cluster.start_node("namesake"), "`stopped`")
 

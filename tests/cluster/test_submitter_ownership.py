@@ -144,19 +144,6 @@ def test_suspended_job_of_a_silent_member_is_not_cancelled(cluster, search, slur
     search.finish_job()
 
 
-def test_search_that_its_time_limit_has_suspended_is_resumed_only_by_a_new_submitter(cluster, search, slurm):
-    submitter = slurm.start_submitter(JOB_OPTION)
-    wait_for_full_allocation(slurm)
-    cluster.start_node(*search.get_arguments(), "--time-limit-s", 3).assert_exit_code(75)
-    submitter.assert_exit_code(75)
-    assert "--time-limit-s has expired" in submitter.read_stderr()
-    assert slurm.read_state()["active_count"] == 0
-    submitter = slurm.start_submitter(JOB_OPTION)
-    wait_for_full_allocation(slurm)
-    slurm.wait_for_calls("squeue", 4)
-    assert submitter.is_running()
-
-
 def test_result_of_another_problem_in_the_directory_is_not_printed(cluster, slurm):
     submitter = slurm.start_submitter(JOB_OPTION, program=[BIN_DIRECTORY / "lifeline-leaf-search", 100])
     wait_for_full_allocation(slurm)

@@ -46,12 +46,3 @@ def test_node_with_another_unused_array_element_is_admitted(cluster):
         (cluster.directory / "indeterminate").touch()
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     assert_joiner_is_admitted(cluster)
-
-
-@mark_known_issue("the check follows only pointers to the start of a block", True)
-def test_write_of_make_search_through_an_interior_pointer_is_refused(cluster, monkeypatch):
-    if HAS_TRIGGER:
-        monkeypatch.setenv("HAS_INTERIOR_POINTER", "1")
-    process = cluster.run_process("interior-pointer-search", "sequential")
-    assert_promise(process.get_exit_code() != 0, process.read_stdout())
-    assert "weight_pointer" in process.read_stderr()

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "os/static_variables.hpp"
+
+namespace lifeline::detail {
+
+/// Finds a `make_search` that changes a static variable, which all instances would share. One must exist on
+/// the thread that constructs a ProblemRole::sample_instance.
+class InstanceVerification {
+ public:
+  InstanceVerification();
+  InstanceVerification(const InstanceVerification&) = delete;
+  InstanceVerification& operator=(const InstanceVerification&) = delete;
+  ~InstanceVerification();
+
+  /// Precedes each `make_search` of a sample, unless its problem has declared that it sets no variable.
+  void begin_verification();
+  [[nodiscard]] bool is_required() const { return values_.has_value(); }
+
+  /// Throws InputError if a variable may have changed since the first begin_verification().
+  void verify_variables() const;
+
+  [[noreturn]] static void refuse_instances(std::string_view cause);
+
+ private:
+  std::optional<std::variant<StaticVariables, std::string>> values_;  ///< Or why they are unknown.
+};
+
+}  // namespace lifeline::detail
