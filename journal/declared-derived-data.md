@@ -43,6 +43,17 @@ That test first followed no pointer, so `make_search` could overwrite the elemen
 | Replace `operator new` to list the blocks | Conflicts with programs that replace it, and misses `malloc`. |
 | Follow each word that starts a chunk with valid glibc headers | Chosen. It covers the standard containers and smart pointers, also nested ones. Other allocators still depend on the documented declaration. |
 
+That missed an array whose first index is 1, `new Row[4]` with its length before the elements, `mmap`, a local variable of `main`, `thread_local` variables, and a table in `std::hash<Board>`.
+
+| Option for other pointers | Outcome |
+|---|---|
+| Hash the block that contains any word | Not built. The unused bytes of a block hold stale addresses, and would lead to blocks that the runtime's threads change. |
+| Hash every block that `main` has allocated | Not built. It needs no pointer, but includes the blocks of libraries and of the program's own threads. |
+| Require the declaration for each pointer that starts no block | Not built. The unused bytes of a string or a map node often hold one. |
+| **Note the blocks that exist when `run_main` starts, and hash those that a word points into or up to 64 bytes before** | Chosen. The runtime writes to none of them. The frames of `main` are one more block. A small variable that points to other anonymous memory needs the declaration. |
+
+It remains a conservative scan, so a pointer that is further outside its block, or stored in an encoded form, depends on the declaration.
+
 ## Locks around user code
 
 | Lock | User code under it | Verdict |

@@ -49,4 +49,12 @@ Putting waiting instances first would start all of them at once. Priorities by a
 ## Static variables
 
 A `make_search` that stores its problem in static variables would give wrong results for all but one instance. The check of a job takes milliseconds, and cannot tell its writes from those of running tasks.
-So a node verifies the first and the last instance before it joins. Python has one set of methods in each process, and selects them again whenever it changes the instance.
+Verifying only the first and the last line missed any other.
+
+| Option | Outcome |
+|---|---|
+| Compare around each `make_search` during the job | Not built. A task's counter would refuse the job by timing, and other instances could store wrong lines before the refusal. |
+| **Each node runs `make_search` for all lines before it joins, and compares after each** | Chosen. The symbols are read once. 10^5 instances of 3 tasks take 2.7 to 3.0 s on 2 × 2 workers of a loaded host. |
+
+A slow `make_search` would delay every joiner, so after 10 s of CPU time the job is refused with the declaration that skips the verification. The solvers have it.
+Python has one set of methods in each process, and selects them again whenever it changes the instance.
