@@ -208,7 +208,7 @@ void LivenessChecker::check_retiring_shards() {
     if (view.slots.empty() || view.is_phase_complete) {
       time = now;  // Its contents cannot move.
     } else if (view.is_in_running_snapshot(shard)) {
-      time += check_interval;
+      time = std::max(time, get_disk_wait_end_time()) + check_interval;
     } else {
       check_property(!is_overdue(time, deletion_timeout), "shard count", "retiring shard {} is not deleted",
                      to_number(shard));

@@ -158,8 +158,11 @@ void ShardChecker::advance_committed_state(const ShardConfig& config, const Repl
   select_earlier_state(history);
   for (const NodeId node : list_holders(config)) {
     // A learner that has not seen this term may hold entries of the previous primary that no replica has.
+    // So may one that has not seen its own addition, if its process is an evicted replica that has rejoined.
+    const Learner* learner = config.find_learner(node);
     if (const ReplicaHistory* other = find_history(node, config.id);
-        other != nullptr && (config.has_replica(node) || make_term(other->epoch) >= config.term)) {
+        other != nullptr &&
+        (learner == nullptr || (make_term(other->epoch) >= config.term && other->epoch >= learner->since))) {
       select_earlier_state(*other);
     }
   }
