@@ -23,6 +23,8 @@ Any exception, crash or timeout leaves the verdict to the job.
 - A part of the result counts only if it is constant in 13 repetitions on each side. That excludes times, process ids and random numbers. Equal results need no repetition.
 - A count of tasks does depend on a pivot from a set of strings, and is refused: 139 on a node, and another number in the caller. That cannot be told from an order that the caller has stored, which gives a wrong answer.
 
+The same search refuses a list or an array that a parent changes between two children, a mistake that `check` passes. Any change after a spawn would also refuse caches in objects that children share.
+
 ## The fork
 
 `os.fork` hung in three of three runs while another thread multiplied matrices, in the fork handler of OpenBLAS 0.3.34. A caller with threads therefore uses `_Fork`, which runs no handler, and the child sets the

@@ -17,7 +17,7 @@ from ._forking import NODE_ENVIRONMENT, call_in_fork, exit_with_parent
 from ._loading import collect_methods, load_definition
 from ._pickling import add_search_objects
 from ._references import initial_objects
-from ._subtrees import describe_sample, select_samples, solve_samples
+from ._subtrees import ReusedBufferError, describe_sample, select_samples, solve_samples
 from ._summaries import Summary, get_number, is_different
 
 TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much later, and is not compared.
@@ -82,7 +82,10 @@ def compare_with_node(search: object, definition: Definition) -> None:
 
     with contextlib.suppress(BrokenPipeError, EOFError), start_node() as node:
         try:
-            if samples := call_in_caller(lambda: select_samples(kind, collect_methods(kind, search))):
+            samples = call_in_caller(lambda: select_samples(kind, collect_methods(kind, search)))
+            if isinstance(samples, ReusedBufferError):
+                raise InputError(str(samples))
+            if samples:
                 pickle.dump((definition.data, samples), node.stdin)  # type: ignore[arg-type]
                 if difference := find_difference(solve_on_both_sides):
                     sample = samples[difference.sample_index]

@@ -3,15 +3,15 @@
 The result of a complete subtree depends neither on the order of its tasks nor on how they branch.
 """
 
-import contextlib
 import math
 from collections.abc import Iterable
 from typing import Any
 
 from ._forking import get_unqueued_time
+from ._references import SCALAR_TYPES
 from ._summaries import ResultSummarizer, Summary
 from ._tasks import dump_task, load_task
-from ._values import Maximum, Minimum
+from ._values import Maximum, Minimum, is_numpy_instance
 
 SELECTION_DURATION_S = 0.03
 MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result.
@@ -23,6 +23,33 @@ class SelectionEnded(BaseException):
     pass
 
 
+class ReusedBufferError(BaseException):
+    pass
+
+
+class BufferTracker:
+    """Finds a list, set or array that one parent passes to two children, and changes in between."""
+
+    def __init__(self) -> None:
+        self.buffers: dict[int, tuple[Any, Any]] = {}  # By id, with a copy of its contents.
+
+    def add_child(self, child: Any) -> None:
+        parts = child if isinstance(child, tuple) else getattr(child, "__dict__", {}).values()
+        for part in (child, *parts):
+            if is_numpy_instance(part, "ndarray"):
+                contents = part.tobytes()
+            elif type(part) in (list, set, bytearray):
+                contents = [element if type(element) in SCALAR_TYPES else id(element) for element in part]
+            else:
+                continue
+            if self.buffers.setdefault(id(part), (part, contents))[1] != contents:
+                raise ReusedBufferError(
+                    f"a task or `make_children` has changed the {type(part).__name__} {repr(part)[:200]} "
+                    "after passing it to one child, and has passed it to another. Both would get its last "
+                    "contents, so pass a copy to each. If that is intended, pass compare_with_caller=False"
+                )
+
+
 class SampleContext:
     """Shared objects refuse it, and it has no `finish`, since their outcomes depend on the timing."""
 
@@ -30,9 +57,11 @@ class SampleContext:
         self.round = current_round
         self.summarizer = ResultSummarizer()
         self.children: list[Any] = []
+        self.buffer_tracker = BufferTracker()
         self.keyed_tasks: list[Any] = []  # They belong to no subtree, since any task may spawn them.
 
     def spawn(self, task: Any, /) -> None:
+        self.buffer_tracker.add_child(task)
         self.children.append(task)
 
     def spawn_unique(self, key: Any, task: Any) -> None:
@@ -87,7 +116,7 @@ class SubtreeSolver:
     def expand_task(self, task: Any) -> Iterable[Any]:
         """Add the result of `task`, and return its children."""
         if self.kind in ("search", "rounds"):
-            self.context.children = []
+            self.context.children, self.context.buffer_tracker = [], BufferTracker()
             self.methods["execute"](task, self.context)
             return self.context.children[:: 1 if self.methods["preserves_spawn_order"] else -1]
         if self.kind == "enumeration":
@@ -113,7 +142,10 @@ class SubtreeSolver:
     def make_children(self, state: Any) -> list[Any]:
         arguments = (state, self.threshold) if self.methods["takes_threshold"] else (state,)
         children = self.methods["make_children"](*arguments)
-        return [] if children is None else list(children)
+        self.context.children, self.context.buffer_tracker = [], BufferTracker()
+        for child in () if children is None else children:
+            self.context.spawn(child)
+        return self.context.children
 
     def remove_keyed_states(self, states: list[Any]) -> list[Any]:
         get_key = self.methods.get("get_key", lambda _: None)
@@ -154,14 +186,18 @@ class SubtreeSelector(SubtreeSolver):
         self.context.add(Minimum(value))
 
 
-def select_samples(kind: str, methods: dict[str, Any]) -> list[Sample]:
+def select_samples(kind: str, methods: dict[str, Any]) -> list[Sample] | ReusedBufferError:
     rounds = [methods["set_up"](SampleContext(None))] if kind == "rounds" else []
     root = methods["make_root"](*rounds)
     selector = SubtreeSelector(kind, methods, rounds[0] if rounds else None)
     selector.context.keyed_tasks.append(root)
-    with contextlib.suppress(SelectionEnded):
+    try:
         while selector.context.keyed_tasks:
             selector.solve_subtree(selector.context.keyed_tasks.pop())
+    except SelectionEnded:
+        pass
+    except ReusedBufferError as error:
+        return error
     return selector.samples
 
 

@@ -131,6 +131,35 @@ def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
         pass
 
 
+@pytest.mark.parametrize("make_buffer", [lambda: [0], lambda: numpy.zeros(1)], ids=["list", "array"])
+@pytest.mark.parametrize("base", [lifeline.Search, lifeline.Enumeration])
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_buffer_that_is_changed_between_two_children_is_refused(make_buffer, base, is_reused):
+    class Signs(base):
+        def make_root(self):
+            return 0, [0], [float("nan")]
+
+        def make_children(self, state):
+            signs = make_buffer()
+            for sign in (1, -1) if state[0] < 3 else ():
+                signs[0] = sign
+                yield state[0] + 1, signs if is_reused else signs.copy(), state[2]
+
+        def visit(self, state):
+            return int(state[1][0])
+
+        def execute(self, state, context):
+            context.add(self.visit(state))
+            for child in self.make_children(state):
+                context.spawn(child)
+
+    if is_reused:
+        with pytest.raises(lifeline.InputError, match="pass a copy to each"):
+            lifeline.run(Signs(), workers=1)
+    else:
+        assert lifeline.run(Signs(), workers=1).result == 0
+
+
 def test_varying_part_of_a_result_hides_no_difference(set_native_weight):
     search = Calls(lambda _, context: context.add([time.time_ns(), {os.getpid()}, get_native_weight()]))
     with pytest.raises(lifeline.InputError, match=r"`result\[2\]` is 7"):
