@@ -21,7 +21,8 @@ A worker checks each chunk before it publishes, so no network thread sees a larg
 
 ## Cost
 
-A job on one node, which evicted nobody, has the limit too. A task that ends before any publication contains it is not refused, and one that the monitor thread finds is reported when the running task ends.
+A job on one node, which evicted nobody, has the limit too, and so has a bag that is always one chunk: a `Fold` of depth 600 with states of 1 MiB now needs a lease of 3 s.
+A task that ends before any publication contains it is not refused, and one that the monitor thread finds is reported when the running task ends.
 
 ## Test
 
