@@ -11,3 +11,5 @@ simulator has underestimated 200 machines by up to half. So:
 
 The customer asked for this size, so no smaller cluster answers it. The plan is `benchmarks/elasticity/make_plan.py 1000`, rehearsed on 16 network namespaces.
 Its search with a lookup table is left out, because it has not yet finished on 200 machines.
+
+No more than 500 machines were available, so the plan ran at that size, with the same work for each machine and the same bursts of 200.

@@ -54,7 +54,7 @@ def make_recording_client(machine: int, duration_s: float) -> dict[str, object]:
 def make_runs(machine_count: int, worker_count: int, work_factor: float) -> list[Run]:
     """Returns runs that all start at second 0."""
     full_count = machine_count - 1
-    churn_count, burst_count = full_count * 2 // 3, machine_count // 5
+    churn_count, burst_count = full_count * 2 // 3, min(200, machine_count * 2 // 5)
 
     def scale_work(count_per_machine: int) -> int:
         return int(count_per_machine * machine_count * work_factor)
