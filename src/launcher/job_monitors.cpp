@@ -53,10 +53,13 @@ std::jthread start_progress_line(JobLocation location) {
   });
 }
 
-std::jthread start_end_monitor(JobLocation location, Duration timeout,
+std::jthread start_end_monitor(JobLocation location, Duration delay, Duration timeout,
                                std::function<void(std::optional<JobEnd>)> on_end) {
-  return std::jthread([location = std::move(location), timeout,
+  return std::jthread([location = std::move(location), delay, timeout,
                        on_end = std::move(on_end)](const std::stop_token& stop_token) {
+    if (!sleep_unless_stopped(delay, stop_token)) {
+      return;
+    }
     try {
       on_end(JobClient(location, stop_token).wait_for_end(timeout));
     } catch (const std::exception&) {

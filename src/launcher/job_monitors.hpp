@@ -13,7 +13,8 @@ namespace lifeline::detail {
 std::jthread start_progress_line(JobLocation location);
 
 /// Calls `on_end` on the new thread once the job has ended, with nothing if no member answers for `timeout`.
-std::jthread start_end_monitor(JobLocation location, Duration timeout,
+/// Contacts no member before `delay` has passed.
+std::jthread start_end_monitor(JobLocation location, Duration delay, Duration timeout,
                                std::function<void(std::optional<JobEnd>)> on_end);
 
 }  // namespace lifeline::detail

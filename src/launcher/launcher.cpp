@@ -43,6 +43,9 @@ constexpr Duration readiness_poll_interval = 2ms;
 constexpr const char* process_log_name = "processes.jsonl";
 constexpr std::size_t seed_count = 6;
 constexpr std::uint32_t initial_seed_fan_out = 10;
+/// Estimates of the time in which the initial nodes join.
+constexpr Duration join_duration_per_node = 6ms;
+constexpr Duration max_join_duration = 2s;
 
 std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
   std::string command =
@@ -421,9 +424,13 @@ class Launcher {
       end_monitor_thread_ = {};
       remote_end_ = {};
     } else if (!end_monitor_thread_.joinable()) {
+      // Until the initial nodes have joined, only the first machine answers, and all monitors would load it.
+      const Duration join_duration =
+          std::min(settings_.node_count * join_duration_per_node, max_join_duration);
+      const Duration delay = start_time_ + join_duration - get_monotonic_time();
       remote_end_promise_ = {};
       remote_end_ = remote_end_promise_.get_future();
-      end_monitor_thread_ = start_end_monitor(make_job_location(), settings_.node.join_timeout,
+      end_monitor_thread_ = start_end_monitor(make_job_location(), delay, settings_.node.join_timeout,
                                               [this](std::optional<JobEnd> end) {
                                                 remote_end_promise_.set_value(std::move(end));
                                                 send_notification();

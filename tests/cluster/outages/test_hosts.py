@@ -46,6 +46,22 @@ def test_every_launcher_prints_the_result_of_a_job_that_ends_at_once(start_launc
     assert_result(launchers, SMALL_TREE.get_result())
 
 
+def test_launcher_without_nodes_leaves_the_first_machine_to_the_initial_nodes(cluster):
+    (cluster.directory / "token").write_text("secret")
+    hosts = [f"127.0.{1 + index // 200}.{1 + index % 200}" for index in range(400)]
+    with socket.create_server((hosts[0], 0)) as first_machine:
+        start_time = time.time()
+        options = ["--hosts", ",".join(hosts), "--machine-index", 399, "--nodes", 350, "--job-dir", "job"]
+        options += ["--listen", f"{hosts[399]}:{first_machine.getsockname()[1]}", "--token-file", "token"]
+        options += ["--start-time", start_time, *T1.get_arguments()]
+        launcher = cluster.start_process(cluster.program, "run", *options)
+        first_machine.settimeout(30)
+        first_machine.accept()[0].close()
+        assert time.time() > start_time + 1.9
+    launcher.send_signal(signal.SIGTERM)
+    launcher.wait_for_exit()
+
+
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_launcher_that_has_missed_its_job_does_not_report_the_next(start_launcher, node_count):
     start_time = time.time()
