@@ -14,7 +14,7 @@ A script calls a Fortran routine that fills a `SAVE` array, and then starts a se
 | Let each node replay a recorded trace | Not built. Processors round differently, and a result may name its host. |
 | **Solve the same complete subtrees in a fork of the caller and in a new interpreter** | Chosen. The result of a subtree is what the runtime promises to reproduce. |
 
-A depth-first search of 30 ms in a fork selects the subtrees. The native `sequential` cannot say which subtrees are complete, so that search is 60 lines of Python. A keyed spawn starts a subtree of its own.
+A depth-first search of 30 ms in a fork, or up to 250 ms for 200 tasks, selects the subtrees. The native `sequential` cannot say which subtrees are complete, so that search is 60 lines of Python. A keyed spawn starts a subtree of its own.
 Any exception, crash or timeout leaves the verdict to the job.
 
 ## What must not be refused

@@ -14,7 +14,8 @@ from ._tasks import dump_task, load_task
 from ._values import Maximum, Minimum, is_numpy_instance
 
 SELECTION_DURATION_S = 0.03
-MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result.
+MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result, or few tasks have run.
+MIN_TASK_COUNT = 200
 
 Sample = bytes  # The pickled round, and the root of a subtree.
 
@@ -161,13 +162,15 @@ class SubtreeSelector(SubtreeSolver):
     def __init__(self, kind: str, methods: dict[str, Any], current_round: Any) -> None:
         super().__init__(kind, methods, current_round)
         self.samples: list[Sample] = []
-        self.failure_count = 0
+        self.failure_count = self.task_count = 0
         self.start_time = get_unqueued_time()
 
     def solve_subtree(self, task: Any) -> Any:
         summarizer = self.context.summarizer
         has_result = self.samples and (self.kind == "fold" or summarizer.sums or summarizer.ranked_values)
-        duration_s = SELECTION_DURATION_S if has_result else MAX_SELECTION_DURATION_S
+        self.task_count += 1
+        is_sufficient = has_result and self.task_count > MIN_TASK_COUNT
+        duration_s = SELECTION_DURATION_S if is_sufficient else MAX_SELECTION_DURATION_S
         if get_unqueued_time() - self.start_time > duration_s:
             raise SelectionEnded
         sample = dump_task((self.context.round, task))

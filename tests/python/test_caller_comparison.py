@@ -126,7 +126,7 @@ def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
         context.add(get_native_weight() if index == 0 else 0)
 
     try:
-        assert lifeline.run(Calls(add_weight, range(20)), workers=1).result == 7
+        assert lifeline.run(Calls(add_weight, range(50)), workers=1).result == 7
     except lifeline.InputError:
         pass
 
