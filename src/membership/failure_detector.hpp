@@ -74,6 +74,9 @@ class FailureDetector {
   /// Zero without a recent answer of `node`, unless this node is congested.
   [[nodiscard]] Duration get_round_trip(NodeId node) const { return round_trips_.get_estimate(node); }
 
+  /// R250: the factor by which congestion extends the timeouts for `node`; at least 1.
+  [[nodiscard]] double get_slowdown(NodeId node) const { return round_trips_.get_slowdown(node); }
+
   /// Whether a dial to `node` was refused since its last answer. A firewall can cause that too.
   [[nodiscard]] bool is_refusing(NodeId node) const;
 

@@ -51,9 +51,12 @@ void SuspectProber::on_probe_reply(const Sender& sender, ProbeReply reply) {
 
 bool SuspectProber::is_replying(NodeId witness) const {
   const auto entry = witnesses_.find(witness);
-  return entry != witnesses_.end() && entry->second.unanswered_round_count <= max_unanswered_round_count &&
+  // R250: congestion delays the replies in bursts, and each gap would start the witness's probe again.
+  const double slowdown = detector_.get_slowdown(witness);
+  return entry != witnesses_.end() &&
+         entry->second.unanswered_round_count <= max_unanswered_round_count * slowdown &&
          context_.get_time() - entry->second.last_reply_time <
-             context_.get_detection_settings().get_takeover_timeout();
+             context_.get_detection_settings().get_takeover_timeout() * slowdown;
 }
 
 bool SuspectProber::has_report(NodeId suspect) const {
@@ -75,7 +78,8 @@ bool SuspectProber::is_silent_to_majority(NodeId suspect) const {
     // The silence that a witness has observed during an outage of the voters says nothing about the suspect.
     const Witness& witness = witnesses_.at(voter);
     const auto status = witness.reply.statuses.find(suspect);
-    return witness.reply.request_time >= witness.contact_start_time + probe_time &&
+    return witness.reply.request_time - witness.contact_start_time >=
+               probe_time * detector_.get_slowdown(voter) &&
            status != witness.reply.statuses.end() && status->second.silence >= probe_time;
   });
   return vote_count * 2 > std::ssize(voters);

@@ -141,13 +141,18 @@ TEST_P(Overload, R250LeaseAppliesAgainAfterTheCongestion) {
   expect_no_eviction();
 }
 
-TEST_P(Overload, SaturatedLinksEvictOnlyTheSilentNode) {
+/// The round trips, and the gaps between the replies to probes, differ much between seeds.
+using SaturatedLinks = Overload;
+
+TEST_P(SaturatedLinks, EvictOnlyTheSilentNode) {
   start_run_with_traffic(10, 45s);
   get_faults().overload_cluster({.link_capacity = LinkCapacity{.bytes_per_second = 0.8e6}}, 40s);
   get_cluster().run_for(5s);
   measure_eviction_time(*get_non_voters().front());
   expect_no_eviction();
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedLinks, testing::Range<std::uint64_t>(1, 13));
 
 TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
   start_saturating_closure(3000, {.bytes_per_second = 0.5e6, .segments_per_second = 400});
