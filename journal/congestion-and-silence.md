@@ -32,6 +32,9 @@ the peers of a hot spot know of its queue.
 - The first version had 16 round trips in a lease. With queues of 100 ms that stretches nothing, but a full queue drops packets. A coordinator was evicted because TCP's backoff had silenced one of its 63
   connections. A lease now has 32. A broken link has a single witness, so its confirmation takes 64 more.
 - I expected the lease to apply again 2 s after a congestion with round trips of 1 s. A quiet link keeps its sample for 5 s, and an eviction within that time took 6.5 s (**simulated**).
+- The voters' probes kept their fixed timeouts. A witness counted only after its replies had had no gap of 375 ms for a probe's duration and a round trip. With round trips of 1 to 2 s, a majority rarely did so at once.
+  The scenario's three seeds hid that. In 40 seeds with an overload of 125 s, a crashed node stayed a member for over 32 s in 17, and until the end of the overload in three. The gap and the probe's duration now grow
+  with the witness's slowdown, and all 40 evictions take 5 to 20 s (**simulated**).
 
 ## Voters
 

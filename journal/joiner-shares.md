@@ -26,7 +26,7 @@ does. Five then failed, on two versions of the other code, in the eviction of no
 
 | Scenario or seed | Failure |
 |---|---|
-| `Overload.SaturatedLinksEvictOnlyTheSilentNode` | The crashed node is still a member after 30 s. Without the change, 12 of 40 seeds fail too. |
+| `SaturatedLinks.EvictOnlyTheSilentNode` | The crashed node is still a member after 30 s. Without the change, 12 of 40 seeds failed too. [Fixed since](congestion-and-silence.md#what-failed). |
 | `Overload.ClosureOnLimitedLinksFinishesWithoutAnEviction` | A healthy node is evicted. The cause is not traced. Without the change, 40 seeds pass. |
 | `PartialPartition.R149ShardsServeWhileTwoRacksLackTheirLink`, 1 of 30 seeds | Three processes that are cut off join again at once after each eviction, through the node that reaches both sides. Their stalls overlap for 11 s. |
 | `random --overlaps --seed 247` | While all members but two crashed ones leave, a view releases a shard's only live evicted replica (R98). Its last listed replica has crashed, so the shard is lost. |
