@@ -3,7 +3,8 @@
 namespace lifeline::detail {
 namespace {
 
-/// Unless their number is known, the nodes of a start have joined once none has for this long.
+/// The nodes of a start have joined once none has for this long, unless over half of a known number are
+/// missing.
 constexpr Duration join_interval = std::chrono::milliseconds(600);
 constexpr Duration max_delay = std::chrono::seconds(5);
 
@@ -25,8 +26,10 @@ bool PoolRequester::is_request_due() {
   const View& view = context_.get_view();
   const std::uint32_t initial_count = context_.get_settings().initial_node_count;
   const bool have_all_joined = initial_count > 0 && to_number(view.last_node_id) >= initial_count;
+  const bool have_most_joined = std::uint64_t{2} * to_number(view.last_node_id) >= initial_count;
   return context_.is_due(deadline_) ||
-         (has_enough_voters(view) && (have_all_joined || context_.is_due(last_join_time_ + join_interval)));
+         (has_enough_voters(view) &&
+          (have_all_joined || (have_most_joined && context_.is_due(last_join_time_ + join_interval))));
 }
 
 }  // namespace lifeline::detail

@@ -367,6 +367,22 @@ TEST_P(KeyRules, ThievesGetPendingTasksFromPartitions) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(KeyRules, PoolWaitsForHalfOfTheInitialNodes) {
+  get_settings().workload = {.phase_task_counts = {100}, .task_duration = 1ms, .key_count = key_count};
+  get_settings().job.initial_node_count = 8;
+  start_nodes(2);
+  const auto count_partitions = [this] {
+    return std::ranges::count(get_view().shards, ShardKind::keys, &ShardConfig::kind);
+  };
+  ASSERT_EQ(count_partitions(), 0);
+  for (int count = 0; count < 3; ++count) {
+    get_cluster().start_process();
+  }
+  wait_until([&] { return count_partitions() > 0; }, 1s);
+  EXPECT_EQ(count_partitions(), 4 * 5);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KeyRules, get_scenario_seeds());
 
 }  // namespace
