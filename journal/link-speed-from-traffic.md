@@ -33,3 +33,11 @@ An eviction during a saturation used to count as a verdict, which caused false s
 ## Cost
 
 A slow link whose queue stays below 50 ms is not found. Flow control aims at a shorter queue, so such a link can also still get a test.
+
+## A job of two nodes
+
+A second node behind 10 Mbit/s took 9 to 66 s to leave, and in one of ten runs over a minute. **Wrong guess: page copies.** Its samples showed a constant 1.2 MB/s, and echoes that swept from 3 to 130 ms and back every 3 s:
+with a single sender, flow control holds the queue near its target of 40 ms. Each early echo ended the streak, and a verdict needs six samples in a row.
+
+In a job of two nodes, a link now stays saturated for 3 s after a late echo, while its traffic stays within an eighth. Eight runs of the whole test took 9 to 15 s.
+Larger jobs keep the strict rule. Their test has not failed, and on a loaded host a steady load with two late echoes could make a healthy node a straggler. The verdict on a pair also needs mostly idle workers.

@@ -2,6 +2,8 @@
 // shared host, cause further tests, and stall the failure detector.
 #include "membership/speed_meter.hpp"
 
+#include <cmath>
+
 namespace lifeline::detail {
 namespace {
 
@@ -21,6 +23,11 @@ constexpr std::size_t test_echo_bytes = std::size_t{512} << 10U;
 /// A test is followed by a pause of this many times its duration, and of this many samples at least.
 constexpr int link_test_pause_factor = 20;
 constexpr int link_test_pause_sample_count = 3;
+
+/// The flow control of a single peer keeps the queue near `min_slow_echo_time`, so many echoes return early.
+/// Its link stays saturated for this many samples, while the traffic changes by less than this share.
+constexpr int max_early_echo_count = 9;
+constexpr double max_speed_change = 0.125;
 
 /// The samples of a job with a short lease would be dominated by noise.
 constexpr Duration min_sample_interval = 333ms;
@@ -102,9 +109,14 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   const bool has_traffic = usage.sent_bytes + usage.received_bytes >= min_traffic_bytes;
   const Duration echo_time = echoes ? get_network_delay(*echoes, reading) : Duration{};
   const bool is_late = echo_time >= min_slow_echo_time;
+  LinkSpeed speed = compute_link_speed(usage, sample.duration);
   if (is_late && has_traffic && echoes && echoes->has_all_peers) {
-    sample.saturated_link = compute_link_speed(usage, sample.duration);
-    sample.saturated_link->echo_time = echo_time;
+    speed.echo_time = echo_time;
+    sample.saturated_link = last_saturation_ = speed;
+    saturation_end_time_ = now + (max_early_echo_count * interval);
+  } else if (context_.get_view().members.size() == 2 && now < saturation_end_time_ &&
+             std::abs((speed.bytes_per_second / last_saturation_.bytes_per_second) - 1) < max_speed_change) {
+    sample.saturated_link = last_saturation_;
   }
   if (has_traffic || is_link_test_requested_) {
     send_empty_echoes(choose_peers(), is_late, reading);

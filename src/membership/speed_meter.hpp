@@ -75,6 +75,8 @@ class SpeedMeter {
   Time frequent_tick_end_time_{};
   Time next_cpu_test_time_{};
   Time next_link_test_time_{};
+  LinkSpeed last_saturation_;  ///< Of the latest sample with late echoes.
+  Time saturation_end_time_{};
   Duration stall_time_{};  ///< The sum of the delays of all ticks.
   Reading sample_start_;
   std::optional<Echoes> empty_echoes_;
