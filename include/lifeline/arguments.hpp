@@ -61,10 +61,15 @@ T parse_number(std::string_view text, T minimum = std::numeric_limits<T>::lowest
 ///
 /// Arguments are parsed in declaration order, and only by a process that is given a problem. The message of
 /// an InputError that a parser throws is prefixed with the argument's name.
+///
+/// An option of the problem takes precedence over the runtime's option of that name, which stays available
+/// with a prefix, as in `--lifeline-seed`. `--help`, `--job-dir`, `--workers` and `--default-problem` are
+/// reserved.
 class Arguments {
  public:
   using Parser = std::function<void(std::string_view)>;
 
+  /// Declares a number from `minimum` to `maximum`.
   template <detail::Number T>
   void add(std::string name, std::string help, T& target,
            std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
@@ -73,6 +78,7 @@ class Arguments {
                [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
   }
 
+  /// The same for a `target` that stays empty if the option is absent.
   template <detail::Number T>
   void add(std::string name, std::string help, std::optional<T>& target,
            std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
@@ -81,6 +87,7 @@ class Arguments {
                [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
   }
 
+  /// Declares an argument whose text is stored in `target`.
   void add(std::string name, std::string help, std::string& target);
 
   /// Declares an argument that is the path of a file, which every node maps instead of receiving it.
@@ -105,11 +112,12 @@ class Arguments {
   /// For the library: drops each option of its own whose name the program uses for another.
   void remove_overridden_options();
 
+  /// For the library: returns the arguments in declaration order.
   [[nodiscard]] const std::vector<detail::ArgumentDescription>& get_descriptions() const {
     return descriptions_;
   }
 
-  /// Calls the parser of each argument that has a value. Throws InputError.
+  /// For the library: calls the parser of each argument that has a value. Throws InputError.
   void parse_values(const detail::ArgumentValues& values) const;
 
  private:

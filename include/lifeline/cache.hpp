@@ -26,7 +26,8 @@ class CacheRef : public NamedRef {
   /// A null reference.
   CacheRef() = default;
 
-  /// Its memory grows with its entries, up to `max_bytes` or half of what the node has available.
+  /// Equal names with equal types are one cache. Its memory grows with its entries, up to `max_bytes` or half
+  /// of what the node has available at its first use. An entry above 1 MiB may not be stored.
   explicit CacheRef(std::string_view name, Exact<std::uint64_t> max_bytes = default_max_bytes)
       : NamedRef(name), max_bytes_(max_bytes) {}
 
@@ -73,6 +74,8 @@ class CacheRef : public NamedRef {
 /// Any entry may be lost at any time, and other nodes never see it. The cache is empty at the start of a
 /// round and after a rollback of the node's tasks, so an entry may also state that a key was visited. This
 /// object is only a name, and is trivially copyable. Keys are compared as in a Table.
+///
+/// The progress estimate, `replay` and the rolled-back executions of `check` have private caches.
 template <typename Key, typename Value>
 class Cache : public detail::CacheRef<Cache<Key, Value>, Key, Value, detail::CacheLifetime::execution> {
  public:
@@ -80,7 +83,8 @@ class Cache : public detail::CacheRef<Cache<Key, Value>, Key, Value, detail::Cac
 };
 
 /// Like Cache, but its entries survive leaves, rollbacks and rounds. So a value must depend only on its key:
-/// it is a computed result, never "visited".
+/// it is a computed result, never "visited". One that two rounds have not used loses its memory when a new
+/// cache needs it.
 template <typename Key, typename Value>
 class MemoCache : public detail::CacheRef<MemoCache<Key, Value>, Key, Value, detail::CacheLifetime::process> {
  public:

@@ -7,12 +7,27 @@
 //     void execute(const Task& task, lifeline::Context<Search>& context) const;
 //   };
 //
-// With `Worker make_worker() const`, `execute` takes that thread's `Worker&` between the task and the
-// context.
+// `execute` may be static or a template, and may take `Task` or `Task&&` to reuse the task's buffers. With
+// `Worker make_worker() const`, it takes that thread's `Worker&` between the task and the context. Its stack
+// has the size of `ulimit -s`, plus the runtime's copies of tasks, results, states and witnesses.
 //
-// A worker runs the children of a task in reverse spawn order. For spawn order, as in a recursive search, add
-// `static constexpr bool preserves_spawn_order = true;`. A Task with `std::uint64_t get_priority() const`
-// orders the tasks that wait for a worker: the lowest value runs first.
+// A worker runs the children of a task in reverse spawn order, and a thief gets the oldest tasks. For spawn
+// order, as in a recursive search, add `static constexpr bool preserves_spawn_order =
+// true;`. A Task with `std::uint64_t get_priority() const` orders the tasks that wait for a worker: the
+// lowest value runs first. A busy worker switches to those after a time slice, which grows from 2 ms to 250
+// ms with the round's age.
+//
+// While a worker is inside a long task, another thread checkpoints the tasks that it has completed, and
+// releases its pending tasks to idle workers, within about 10 ms. That is impossible in these cases, in which
+// a long task that follows many short ones delays both until it returns:
+//
+// - The search has its own Bag, or `execute` takes a mutable reference to a Task that is not trivially
+//   copyable.
+// - The task has called `add` or `get_result` on a Result that is over 64 bytes or not trivially copyable.
+// - The task has called `add` on a global accumulator.
+// - The `membarrier` system call is unavailable.
+//
+// With `--solutions`, a long task can also delay the checkpoint of the tasks just before it.
 #pragma once
 
 #include <algorithm>
@@ -111,7 +126,9 @@ class Context : public TaskEnvironment<Search> {
   }
 
   /// True while other workers lack work, once the node has its notice, and once this task's result would be
-  /// discarded. A long task should then spawn its remainder, in several parts if it can, and return.
+  /// discarded. A long task should then spawn its remainder, in several parts if it can, and return. After a
+  /// split that leaves a single task, idle workers count again only after a delay that doubles each time.
+  /// Costs three loads, and is always false under `sequential`.
   [[nodiscard]] bool should_split() const {
     return storage_->condition.should_split(storage_->control->split_backoff);
   }
@@ -119,12 +136,17 @@ class Context : public TaskEnvironment<Search> {
   /// True once the node has its notice, or is removed as a straggler.
   [[nodiscard]] bool is_leaving() const { return storage_->condition.is_leaving(); }
 
-  /// Once the node has its notice: the time by which this task must have returned, or it is repeated.
+  /// Once the node has its notice: the time by which this task must have returned, or it is repeated. That is
+  /// 5 s before the end of `--leave-timeout-ms`, but after at least half and at most three quarters of it. An
+  /// exception on a leaving node does not fail the job: the task runs again elsewhere.
   [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_leave_deadline() const {
     return storage_->condition.get_leave_deadline();
   }
 
-  /// Ends the round once this task has committed. Pending tasks do not run, and running ones are abandoned.
+  /// Ends the round once this task has committed. Pending tasks do not run, also those that it has spawned.
+  /// Running tasks see should_split(), and their results are discarded, but their updates of global
+  /// references may remain. The result includes this task and whichever others had committed. Several tasks
+  /// may finish at once, so store a witness in a field that keeps one, such as a Minimum.
   void finish() {
     storage_->control->has_finished_round = true;
     storage_->condition.end_batch();

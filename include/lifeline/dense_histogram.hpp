@@ -17,9 +17,11 @@ namespace lifeline {
 template <detail::Number Weight = double>
 class DenseHistogram {
  public:
+  /// For the library: the class is copyable, although it has its own encoding.
   static constexpr bool has_copyable_members = true;
 
-  /// Throws std::range_error unless 0 <= `bin` < 2^32, and std::overflow_error like a Sum.
+  /// Adds `weight` to `bin`. Throws std::range_error unless 0 <= `bin` < 2^32, and std::overflow_error like a
+  /// Sum. An integer Weight, as for fixed-point values, makes the sums exact.
   void add(detail::Exact<std::uint32_t> bin, detail::Addend<Weight> weight = Weight{1}) {
     const std::size_t index = static_cast<std::uint32_t>(bin);
     if (index >= bin_count_) [[unlikely]] {
@@ -28,6 +30,7 @@ class DenseHistogram {
     detail::add_exactly<Weight>(require_block(index / block_size)[index % block_size], weight);
   }
 
+  /// Adds the weights of `other`.
   void combine(const DenseHistogram& other) {
     extend_bins(other.bin_count_);
     for (std::size_t block = 0; block < other.block_numbers_.size(); ++block) {
@@ -50,6 +53,7 @@ class DenseHistogram {
     return block.empty() ? Weight{} : block[bin % block_size];
   }
 
+  /// Returns the weights of all get_bin_count() bins.
   [[nodiscard]] std::vector<Weight> report() const {
     std::vector<Weight> weights(bin_count_);
     for (std::size_t bin = 0; bin < bin_count_; ++bin) {
@@ -86,6 +90,7 @@ class DenseHistogram {
     encoder.write_length(0);
   }
 
+  /// Reads what encode() wrote. Throws DecodeError.
   void decode(detail::Decoder& decoder) {
     *this = {};
     const std::uint64_t bin_count = decoder.read_length();

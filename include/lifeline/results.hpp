@@ -9,7 +9,36 @@
 //   struct                             its member `void combine(const T& other)`. Without that, it is
 //                                      combined by field, unless a field is a bare number.
 //
-// A sum that overflows, a number that its parameter cannot hold, and a NaN that would be ordered throw.
+// A class that adds fields to its base needs its own `combine` and `report`.
+//
+// These rules hold for results, skeletons and global references, also with -Ofast:
+//
+// - A sum that overflows, or becomes infinite from finite values, throws std::overflow_error. Partial sums
+//   must fit too. WrappingSum and `fetch_add` wrap around.
+// - An integer argument that its parameter cannot hold throws std::range_error.
+// - A floating-point argument for an integer or a narrower floating-point type is a compile error. Only a
+//   floating-point sum rounds its addends.
+// - A NaN in an objective value, a witness, an extreme, a TopK or a key throws std::domain_error. A NaN from
+//   `get_bound` prunes nothing, and a sum can be NaN. 0.0 and -0.0 are one key.
+// - A sum of n `double` values has an error of at most about n * 2^-53 times the sum of their absolute
+//   values. Multiples of 2^k whose absolute values sum to at most 2^(53 + k) are exact.
+//
+// Different values of a type have different JSON forms. A class with `report() const` prints that value.
+//
+// - An integer, a `char` or an enum prints all its digits, and a floating-point number enough digits to
+//   restore it, or "Infinity", "-Infinity" or "NaN". A std::complex is [real, imaginary].
+// - A string, or a `char` array without its trailing null characters, is a string. A byte that is not valid
+//   UTF-8, or belongs to a U+FFFD, becomes U+FFFD and two hexadecimal digits.
+// - A std::optional is null or its value, which is put into an array if its type can print as null.
+// - A std::variant is its alternative, or {"index": 1, "value": 97} if two alternatives can print alike.
+// - A struct of several fields is an object, also if it has `begin` and `end`. A map is an object for string
+//   or integer keys, and otherwise an array of pairs.
+//
+// Each publication passes over a dense Result, such as a std::array, of S bytes. A node with W workers needs
+// about (1.2 W + 4) * S of memory, up to 12 * S for replicas, and S for each blocked task. Checkpoints are 1
+// s apart for each 10 MB, and a handover between workers takes 0.5 ms for each MB. In a Result without its
+// own `combine`, the workers of a node share one table for each large map or set. An encoding above 256 GiB
+// fails the job with `result_too_large`.
 #pragma once
 
 #include <algorithm>
@@ -74,6 +103,7 @@ template <typename Compare, typename T>
 
 }  // namespace detail
 
+/// Whether T can be a Result, by the list above.
 template <typename T>
 concept Combinable = detail::is_combinable<T>();
 
@@ -121,11 +151,14 @@ void combine(T& target, Source source) {
   detail::add_exactly<T>(target, detail::Addend<T>(source));
 }
 
+// In each type below, combine() merges another partial result, and report() returns the value to print.
+
 /// A number that is combined by addition. Throws std::overflow_error.
 template <typename T = std::uint64_t>
 struct Sum {
   T value{};
 
+  /// Adds `addend` to `value`.
   void add(detail::Addend<T> addend) {
     if constexpr (detail::Number<T>) {
       detail::add_exactly<T>(value, addend);
@@ -138,6 +171,7 @@ struct Sum {
   friend bool operator==(const Sum&, const Sum&) = default;
 };
 
+/// A sum of 128 unsigned bits. `Sum<Int128>` is signed.
 using Sum128 = Sum<UInt128>;
 
 /// A sum modulo 2 to the width of T, such as a checksum.
@@ -145,6 +179,7 @@ template <detail::Integer T = std::uint64_t>
 struct WrappingSum {
   T value{};
 
+  /// Adds `addend` to `value`.
   void add(detail::Exact<T, detail::Narrowing::wrap> addend) {
     static_cast<void>(__builtin_add_overflow(value, static_cast<T>(addend), &value));
   }
@@ -157,8 +192,10 @@ struct WrappingSum {
 template <typename T, typename Compare>
 struct Extremum {
   static_assert(std::is_class_v<Compare>, "lifeline: `Compare` must be a struct with `operator()`");
+  /// A std::optional, which is empty until the first add().
   detail::OptionalValue<T> value;
 
+  /// Keeps `candidate` if it precedes `value`. Timing decides which of equivalent values is kept.
   void add(detail::ExactParameter<T> candidate) { add<T>(candidate); }
 
   template <std::same_as<T> Same>
@@ -180,9 +217,11 @@ struct Extremum {
   friend bool operator==(const Extremum&, const Extremum&) = default;
 };
 
+/// The least of all added values. A std::pair holds a value with its witness.
 template <typename T>
 using Minimum = Extremum<T, std::less<>>;
 
+/// The greatest of all added values.
 template <typename T>
 using Maximum = Extremum<T, std::greater<>>;
 
@@ -191,6 +230,7 @@ template <typename Key = std::int64_t>
 struct Histogram {
   std::map<Key, std::uint64_t> counts;
 
+  /// Adds `count` occurrences of `key` to `counts`.
   void add(detail::ExactParameter<Key> key, detail::Exact<std::uint64_t> count = 1) { add<Key>(key, count); }
 
   template <std::same_as<Key> Same>

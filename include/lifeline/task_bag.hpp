@@ -74,7 +74,8 @@ struct StackStorage;
 
 }  // namespace detail
 
-/// The environment of `set_up` and `set_up_next_round`.
+/// The environment of `set_up`, `set_up_next_round` and `report`: the caller of their operations on global
+/// references. If that code runs again, each operation takes effect once and returns the same result.
 class SetupContext {
  public:
   explicit SetupContext(detail::WorkerService* service) : service_(service) {}
@@ -93,7 +94,9 @@ class TaskEnvironment {
   using Round = detail::RoundOf<Search>;
 
   /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
-  /// one.
+  /// one. The lines reach the disk about a second after their task. Until then three replicas hold them, and
+  /// workers pause while 6 MiB wait, so a node needs up to about 120 MB. The lines of one task must fit into
+  /// memory.
   void emit(const auto& solution) const {
     static_assert(detail::EmitsSolutions<Search>,
                   "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
@@ -101,10 +104,16 @@ class TaskEnvironment {
       detail::append_json_line(*solutions_, solution);
     }
   }
+  /// True if the job has `--solutions`.
   [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
 
   /// Of all tasks that are spawned with `key` in this round, exactly one runs, on any node. They must be
-  /// interchangeable. `key` is any serializable value. In a search with a Bag, `task` is a bag.
+  /// interchangeable. In a search with a Bag, `task` is a bag.
+  ///
+  /// `key` is any serializable value, and is compared by its encoding. Equal integers of any types are one
+  /// key, and a `char` array is the string of its characters without the trailing nulls. A negative integer
+  /// takes 9 bytes. A task whose encoding is a prefix of its key's is not sent. The calls of a task are
+  /// buffered until it returns, and workers pause while the node has too many unacknowledged calls.
   template <typename Key, typename Self = Search>
   [[gnu::always_inline]] void spawn_unique(const Key& key, const detail::SpawnedOf<Self>& task) const {
     records_->add_unique(key, task);
@@ -112,12 +121,13 @@ class TaskEnvironment {
 
   /// `task` runs unless one with `key` and a cost that is no greater was spawned in this round. So one with
   /// the least cost runs, and the timing decides which others do. These keys are separate from those of
-  /// spawn_unique.
+  /// spawn_unique. `cost` is an integer of up to 64 bits, a float or a double, and must not be NaN.
   template <typename Key, typename Cost, typename Self = Search>
   void spawn_if_better(const Key& key, Cost cost, const detail::SpawnedOf<Self>& task) const {
     records_->add_record(key, detail::make_key_cost(cost), task);
   }
 
+  /// Returns what `set_up` or `set_up_next_round` has returned for the current round.
   [[nodiscard]] const Round& get_round() const { return *round_; }
 
   /// For the implementation of global references.
@@ -221,7 +231,7 @@ class BagContext : public TaskEnvironment<Search> {
 /// - `Bag split_top(std::size_t count)` removes and returns the `count` entries that would run first, for
 ///   0 < count < size(), in O(count) time. With it, a deep stack is cut into chunks in depth-first order.
 /// - `std::uint64_t get_priority() const` orders the bags that wait for a worker: the lowest value runs
-/// first.
+///   first.
 template <typename Bag, typename Search>
 concept TaskBag = Serializable<Bag> && std::movable<Bag> &&
                   requires(Bag bag, Bag other, const Search& search, BagContext<Search>& context) {

@@ -19,10 +19,12 @@ struct TopK {
   /// An insertion into a longer sorted vector costs more than a share of a later selection.
   static constexpr bool is_vector = Count <= 1024;
 
-  /// Sorted by `Compare`.
+  /// Sorted by `Compare`. Above a `Count` of 1,024 it is a read-only range that converts to a std::vector,
+  /// and add() takes constant amortized time unless `items` is read between the additions.
   std::conditional_t<is_vector, std::vector<T>, detail::SortedItems<T, Count, Compare>> items;
 
-  /// Throws std::domain_error for a NaN.
+  /// Keeps `item` if it is among the first `Count`. Timing decides which of equivalent items are kept, so
+  /// compare whole items for a repeatable result. Throws std::domain_error for a NaN.
   void add(detail::ExactParameter<T> item) { add<const T&>(item); }
 
   template <typename Item>
@@ -42,6 +44,7 @@ struct TopK {
       items.append_item(std::forward<Item>(item));
     }
   }
+  /// Adds the items of `other`.
   void combine(const TopK& other) {
     const auto add_item = [this](const T& item) { add(item); };
     if constexpr (is_vector) {
@@ -50,6 +53,7 @@ struct TopK {
       other.items.visit_candidates(add_item);
     }
   }
+  /// Returns `items`.
   [[nodiscard]] const std::vector<T>& report() const { return items; }
   friend bool operator==(const TopK&, const TopK&) = default;
 

@@ -7,11 +7,13 @@
 //   run-N/nonce-NUMBER    empty; names the nonce of run N, and its members hold a lock on it
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
+//   run-N/has-seed-members  empty; present once run N has had a member without this directory
 //   .pending-N-*          a new job.json or token, which a process of run N is about to rename
 //   result.json           present if the job has ended
 //   replaced-result.json  the damaged or foreign file that result.json has replaced; later ones get a suffix
 //
-// recovery_files.hpp lists the snapshots and logs.
+// recovery_files.hpp lists the snapshots and logs, and solution_parts.hpp the partial solution files.
+// instance-batches/ holds the appends to instances.jsonl, in order.
 //
 // The only synchronization is exclusive creation, with mkdir and link, and no file time is read. Both are
 // reliable on NFS. A damaged file counts as absent, unless that could lose work or an answer (R25).

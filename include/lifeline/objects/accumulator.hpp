@@ -29,13 +29,16 @@ inline constexpr detail::LayoutId detail::layout_id<Accumulator<T>> =
 template <typename T>
 inline constexpr bool detail::is_combined<Accumulator<T>> = true;
 
+/// An `add` costs time in proportion to its own size. For that, a value above 2 KiB stays decoded on its
+/// replicas, which takes about five times its encoded size.
 template <typename T>
 class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
-  /// Calls the value's `add(arguments...)`, or combines one T into it, exactly once. In a task this returns
-  /// at once, and reads include the update some seconds later, or when the round ends.
+  /// Calls the value's `add(arguments...)`, or combines one T into it, exactly once. For a set or a map, the
+  /// argument is a container. In a task this returns at once, and the update commits with the task. Reads
+  /// include it within 10 s, and always once the round has ended.
   template <detail::AnyContext Context, typename... Arguments>
   void add(Context& context, Arguments&&... arguments) const {
     if constexpr (detail::is_task_context<Context>) {
@@ -50,6 +53,7 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
     }
   }
 
+  /// In set-up code or a client: starts add().
   template <typename... Arguments>
   Future<void> add_async(detail::OnceCaller caller, Arguments&&... arguments) const {
     detail::CombineOperation<T> operation{};

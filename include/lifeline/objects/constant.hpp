@@ -77,6 +77,8 @@ std::shared_ptr<const void> decode_constant(ConstantReader& reader) {
 
 }  // namespace detail
 
+/// A std::vector of plain values, or a string, is decoded as it arrives. Any other type also needs the memory
+/// of its encoding while it is decoded.
 template <typename T>
 class GlobalRef<Constant<T>> {
   LIFELINE_ASSERT_SERIALIZABLE("the value of a Constant", T);
@@ -85,8 +87,9 @@ class GlobalRef<Constant<T>> {
   /// A null reference.
   GlobalRef() = default;
 
-  /// Stores `value`. Equal values are one constant. It is destroyed once no round, result, object or other
-  /// constant holds a reference to it.
+  /// In set-up code: stores `value`. Equal values are one constant. It is destroyed before the set-up code of
+  /// a later round, once no round, result, object or other constant holds a reference to it. One that only a
+  /// client holds does not count. The runtime finds a reference by its bytes, so do not transform one.
   GlobalRef(detail::SetupCaller caller, detail::ExactParameter<T> value)
       : handle_(detail::store_constant(caller, detail::get_object_type<Constant<T>>(),
                                        detail::encode<T>(value))) {
@@ -108,6 +111,7 @@ class GlobalRef<Constant<T>> {
     return detail::decode<T>(detail::ConstantReader(caller, handle_, detail::Opcode::read).read_remainder());
   }
 
+  /// In set-up code: removes the constant at once.
   void destroy(detail::SetupCaller caller) const {
     caller.start_call(detail::make_destruction_call(handle_), &detail::decode_call_result<void>).get_result();
   }

@@ -24,6 +24,10 @@ class ObjectError : public std::runtime_error {
 
 /// The result of an operation that has started. It must not outlive the task, the set-up function or the
 /// client that started it. Its destructor waits for the operation, so that no task completes before it.
+///
+/// Each `NAME_async` member of a GlobalRef starts the operation `NAME`, and returns a Future. The pending
+/// operations of a task are concurrent. Those of a client or of set-up code on one object take effect in
+/// order. A worker or a client can have 65,536 pending, with 64 MiB of arguments; a further one waits.
 template <typename T>
 class [[nodiscard]] Future {
  public:
@@ -45,6 +49,7 @@ class [[nodiscard]] Future {
     }
   }
 
+  /// True if get_result() would not wait.
   [[nodiscard]] bool is_ready() const {
     if (!is_done()) {
       executor_->poll_call(*call_);

@@ -12,6 +12,7 @@
 
 namespace lifeline {
 
+/// The witness of a record that holds only a value.
 struct NoWitness {};
 
 namespace detail {
@@ -43,11 +44,13 @@ struct Record {
   }();
 
   detail::OptionalValue<Value> value;  ///< Empty until the first solution.
+  /// The solution that has `value`.
   Witness witness{};
 
+  /// Whether `left` is strictly better than `right`.
   static constexpr bool is_better(Value left, Value right) { return IsMaximum ? left > right : left < right; }
 
-  /// Throws std::domain_error for a NaN.
+  /// Keeps `other` if it is better. Throws std::domain_error for a NaN.
   void combine(Record other) {
     if (other.value) {
       detail::check_comparable(*other.value, detail::record_value_role);
@@ -57,6 +60,7 @@ struct Record {
     }
   }
 
+  /// For the library: returns the members "value" and "witness" of a reply to a tool.
   [[nodiscard]] std::string format_json_members() const {
     LIFELINE_ASSERT_OPTIONAL(
         Witness, get_display_value, "Output get_display_value() const", requires(const Witness& solution) {
@@ -71,9 +75,11 @@ struct Record {
   }
 };
 
+/// The least value so far, with its witness.
 template <typename Value, typename Witness = NoWitness>
 using MinimumRecord = Record<Value, Witness, false>;
 
+/// The greatest value so far, with its witness.
 template <typename Value, typename Witness = NoWitness>
 using MaximumRecord = Record<Value, Witness, true>;
 
@@ -106,6 +112,10 @@ inline constexpr bool detail::holds_witness<Record<Value, Witness, IsMaximum>> =
 template <typename Value, typename Witness, bool IsMaximum>
 inline constexpr bool detail::is_combined<Record<Value, Witness, IsMaximum>> = true;
 
+/// The value of a task's update is *provisional* until that task has committed, normally a millisecond or two
+/// after it returns. If the task is rolled back, the cached bounds ignore the value, but the record keeps it
+/// with its witness. So several tasks can find solutions of one value. If a repeated task may not find its
+/// solution again, as with a randomized heuristic, take the answer from the record.
 template <typename Value, typename Witness, bool IsMaximum>
 class GlobalRef<Record<Value, Witness, IsMaximum>>
     : public detail::ObjectRef<Record<Value, Witness, IsMaximum>, Record<Value, Witness, IsMaximum>> {
@@ -127,7 +137,8 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   }
 
   /// Like update(), but in a task it returns at once. The worker's cached bound improves immediately, and the
-  /// record holds this solution or a better one when the round ends.
+  /// record holds this solution or a better one when the round ends. Every node caches every proposed record,
+  /// at about 15 microseconds and 1 KB each, so prefer update_async for a large family.
   template <detail::AnyContext Context>
   void propose(Context& context, ValueParameter value, Witness witness = {}) const {
     if constexpr (detail::is_task_context<Context>) {

@@ -16,7 +16,9 @@ class GlobalRef;
 template <typename Kind>
 inline constexpr bool is_pointer_free<GlobalRef<Kind>> = true;
 
-/// The id of a node, as `lifeline status` shows it, on which a new object is to have its home.
+/// The id of a node, as `lifeline status` shows it, on which a new object is to have its home for as long as
+/// that node stays. A name keeps its home for the rest of the job, also after `destroy`. If the node is no
+/// member, a client gets "unknown_node", and a task or set-up code an object without a chosen home.
 struct Home {
   std::uint32_t node_id = 0;
 };
@@ -120,6 +122,7 @@ class NamedRef {
  public:
   /// A null reference.
   NamedRef() = default;
+  /// Refers to the object `name`. Only hashes the name.
   explicit NamedRef(std::string_view name) : address_(make_named_address(name)) {}
 
   friend bool operator==(const NamedRef& left, const NamedRef& right) {
@@ -176,6 +179,11 @@ class ObjectRef : public NamedRef {
     });
   }
 
+  /// Returns the current state; linearizable. That includes the updates of tasks that have not committed. So
+  /// a round fails with `rolled_back_update_read` if it ends with a register or record whose value tasks have
+  /// read and no committed task has stored. Storing a value right after reading it does not count. A record
+  /// with a witness is exempt if the search has no solution file, and can read the record in `report` or
+  /// `set_up_next_round`.
   [[nodiscard]] State read(Caller caller) const { return read_async(caller).get_result(); }
 
   Future<State> read_async(Caller caller) const {
@@ -189,6 +197,7 @@ class ObjectRef : public NamedRef {
 
   Future<State> read_uncommitted_async(Caller caller) const { return start_read(caller, false); }
 
+  /// In set-up code: removes the object.
   void destroy(SetupCaller caller) const { destroy_async(caller).get_result(); }
 
   Future<void> destroy_async(SetupCaller caller) const {
@@ -255,11 +264,19 @@ using CallerOf = std::conditional_t<RepeatableOperation<Operation, State>, Calle
 ///
 /// A task may apply an operation that takes `const T&`, or one that is idempotent: applying it again, at any
 /// later time, changes nothing, and applying it twice in a row gives equal results.
+///
+/// A type is identified by its `name`, or else its qualified C++ name without anonymous namespaces, and by
+/// the structure of its encoding, with any compiler. A program is refused at its start if two types have one
+/// identity. Lambdas have no stable name, so use named structs as comparators.
 template <typename T>
 class GlobalRef : public detail::ObjectRef<T, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
+  /// Returns the result of `operation.apply(state)`. That runs on every replica, and first on a decoded copy
+  /// of the object, so its cost grows with the object. The other operations of the shard wait meanwhile. If
+  /// it throws, nothing changes. An operation of a task that changes the object is applied a second time, and
+  /// fails unless the state and the result are the same.
   template <detail::AnyContext Context, typename Operation>
   auto apply(Context& context, const Operation& operation) const {
     return apply_async(context, operation).get_result();

@@ -59,6 +59,8 @@ using PreviousValue = std::conditional_t<is_task_context<Context>, NoPreviousVal
 
 }  // namespace detail
 
+/// All operations are linearizable. A task may read, and call update_min and update_max, whose repetition is
+/// harmless. Those are tracked until the task commits, which costs about 5% in tasks of 200 microseconds.
 template <typename T>
 class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
   using Opcode = detail::Opcode;
@@ -70,6 +72,7 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
 
   // NOLINTBEGIN(modernize-use-nodiscard): the previous value is often of no interest.
 
+  /// In set-up code or a client: replaces the value.
   void write(detail::OnceCaller caller, Parameter value) const { write_async(caller, value).get_result(); }
 
   Future<void> write_async(detail::OnceCaller caller, Parameter value) const {
@@ -77,7 +80,8 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
                              &detail::decode_call_result<void>);
   }
 
-  /// Writes `desired` if the value has the bytes of `expected` or equals it. Returns the previous value.
+  /// In set-up code or a client: writes `desired` if the value has the bytes of `expected` or equals it.
+  /// Returns the previous value.
   T compare_exchange(detail::OnceCaller caller, Parameter expected, Parameter desired) const {
     return compare_exchange_async(caller, expected, desired).get_result();
   }
@@ -89,7 +93,7 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
         &detail::decode_call_result<T>);
   }
 
-  /// Returns the previous value. Integers wrap around.
+  /// In set-up code or a client: adds `addend`, and returns the previous value. Integers wrap around.
   T fetch_add(detail::OnceCaller caller, Addend addend) const {
     return fetch_add_async(caller, addend).get_result();
   }

@@ -18,6 +18,9 @@ template <typename Key, typename Value>
 inline constexpr detail::LayoutId detail::layout_id<Table<Key, Value>> =
     detail::make_layout_id<std::pair<Key, Value>>("lifeline.table");
 
+/// All operations are linearizable. A node caches entries in up to 256 MiB or a sixteenth of its available
+/// memory for each type of table. After 16 remote hits on a table, each further one fetches a page of about
+/// 100 kB, within a quarter of the available memory. Values above 16 KiB are in no page.
 template <typename Key, typename Value>
 class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   using KeyParameter = detail::ExactParameter<Key>;
@@ -31,6 +34,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   GlobalRef(std::string_view name, const FamilyKey& key)
       : NamedRef(detail::make_keyed_name<Table<Key, Value>>(name, key)) {}
 
+  /// Returns the entry of `key`, if it exists. For an absent key, it always asks the home.
   [[nodiscard, gnu::always_inline]] std::optional<Value> find(detail::Caller caller, KeyParameter key) const {
     if (detail::ObjectAccess* access = caller.get_task_access()) {
       if (std::optional<Value> value = open_entry_cache(*access).find_value(make_entry_id(key))) [[likely]] {
@@ -49,6 +53,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
         });
   }
 
+  /// Calls find() for each of `keys` in one batch, and returns the results in order.
   template <typename Range>
   [[nodiscard]] std::vector<std::optional<Value>> find_all(detail::Caller caller, const Range& keys) const {
     return run_batch(keys, [&](const auto& key) { return find_async(caller, key); });
@@ -84,13 +89,14 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
         [](const detail::Call& call) { return remember_entry(call) == call.argument; });
   }
 
+  /// Calls claim() for each of `keys` in one batch, and returns the results in order.
   template <typename Range>
   [[nodiscard]] std::vector<bool> claim_all(detail::Caller caller, const Range& keys,
                                             ValueParameter owner) const {
     return run_batch(keys, [&](const auto& key) { return claim_async(caller, key, owner); });
   }
 
-  /// Removes all entries.
+  /// In set-up code: removes all entries.
   void destroy(detail::SetupCaller caller) const {
     start_entry_call(caller, {}, detail::Opcode::destroy_group, {}, &detail::decode_call_result<void>)
         .get_result();

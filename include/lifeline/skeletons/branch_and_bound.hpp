@@ -23,11 +23,13 @@ namespace lifeline {
 ///   state, and `make_next_move` may take the threshold.
 /// - `get_value(state)` is the objective value if the state is a solution, and `get_witness(state)` describes
 ///   that solution. Both are called before the state's first child is made.
-/// - `find_initial_solution()` is optional, and returns a Solution or a std::optional of one.
+/// - `find_initial_solution()` is optional, runs in the first task, and returns a Solution or a std::optional
+///   of one. A value beyond the root's bound, or beyond that of `evaluate_witness`, fails the job.
 /// - `get_display_value(value)` is optional, and converts a value for the result and for progress reports.
-/// - `get_proven_bound(state)` is optional. It is like `get_bound`, but only for reports, and may be slow.
-/// - `evaluate_witness(witness)` is optional, and returns the witness's value, or nothing if it is
-/// infeasible.
+/// - `get_proven_bound(state)` is optional. It is like `get_bound`, but only for reports and the best-first
+///   order, and may be slow. With keys, or with moves in depth-first order, it is called only on the root.
+/// - `evaluate_witness(witness)` is optional, and returns the witness's value, or nothing if it is infeasible
+///   or not in the form of `get_witness`. For `lifeline propose` it runs in a child process.
 template <typename Space>
 concept OptimizationSpace =
     detail::Number<typename Space::Value> &&
@@ -71,7 +73,13 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 
 }  // namespace detail
 
-/// The search for an optimal solution of `Space`.
+/// The search for an optimal solution of `Space`. Workers propose improvements to the global reference
+/// "incumbent", and prune by its cached bound. A witness of about 16 MiB or more does not fit into that, so
+/// its value spreads only with stolen work. One above 4 MiB is shown as null until the job has finished.
+///
+/// Workers and thieves take the subtrees that are earliest in the sequential order, so a parallel search
+/// visits about as many states as a sequential one. The proven bound never gets worse within a run, and
+/// workers spend at most 0.6% of their time on it.
 template <typename Space>
 class BranchAndBound {
   using SkeletonSpace = detail::SkeletonSpace<Space>;
@@ -111,6 +119,7 @@ class BranchAndBound {
   static constexpr bool has_chunk_bounds = true;
   static constexpr bool has_keyed_states = detail::HasKeys<SkeletonSpace>;
 
+  /// Uses the default options. `space` may point into the problem, which outlives the search.
   explicit BranchAndBound(Space space) : BranchAndBound(std::move(space), Options{}) {
     static_assert(
         !detail::HasOptionsField<Space>,
@@ -154,8 +163,10 @@ class BranchAndBound {
     }
   }
 
+  /// Returns the argument of the constructor.
   [[nodiscard]] const Space& get_space() const { return space_; }
 
+  /// Whether `Options::order` is best-first.
   [[nodiscard]] bool is_best_first() const { return options_.order == SearchOrder::best_first; }
 
   /// For `check`, which then does not compare the fields of the result that depend on timing.
@@ -164,8 +175,10 @@ class BranchAndBound {
   /// For the fingerprint of the search.
   [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 
+  /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
+  /// Returns the value that the job prints, whose fields depend on the options.
   [[nodiscard]] Report report(const Result& result) const {
     OptimumReport<Output, Witness> best;
     if (!result.solutions.empty()) {

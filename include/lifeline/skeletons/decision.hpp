@@ -76,6 +76,7 @@ struct DecisionAdapter : ForwardedTree<Space> {
 
 }  // namespace detail
 
+/// The result of a Decision. `witness` is empty unless `is_found`.
 template <typename Witness>
 struct DecisionReport {
   bool is_found = false;
@@ -90,8 +91,10 @@ class Decision : public BranchAndBound<detail::DecisionAdapter<Space>> {
  public:
   static constexpr bool has_chunk_bounds = false;
 
+  /// `space` may point into the problem, which outlives the search.
   explicit Decision(Space space) : Base({{std::move(space)}}, {.target = 1}) {}
 
+  /// Returns the value that the job prints.
   [[nodiscard]] DecisionReport<typename Base::Witness> report(const typename Base::Result& result) const {
     if (result.solutions.empty()) {
       return {};

@@ -18,6 +18,16 @@ namespace lifeline {
 ///
 /// `visit(state, result)` adds a state to a partial result, before the state's first child is made.
 /// An optional `get_solution(state)` returns a std::optional, whose value goes to the file of `--solutions`.
+///
+/// In the space of any skeleton:
+///
+/// - With moves, each worker thread calls `make_root` once, and a steal costs time in proportion to the
+///   depth. `check` verifies `undo_move` for every move of the first 100 ms, and then for each subtree of the
+///   root. It uses `operator==` if State has one and is copyable, and otherwise needs a serializable State.
+/// - The optional `get_key(state)` and `get_cost(state)` are called on the root and on each new child, before
+///   its visit. A lower cost dominates under both goals. An Enumeration cannot have `get_cost`.
+/// - With `make_worker`, any of `make_next_child`, `make_cursor`, `make_next_move`, `visit`, `is_solution`,
+///   `get_bound`, `get_value`, `get_witness` and `get_initial_value` may take `Worker&` last.
 template <typename Space>
 concept EnumerationSpace =
     detail::UnboundedTree<Space> && requires(const Space& space, const typename Space::State& state,
@@ -42,6 +52,7 @@ class Enumeration {
   static constexpr bool emits_solutions =
       requires(const SkeletonSpace& space, const State& state) { space.get_solution(state); };
 
+  /// `space` may point into the problem, which outlives the search.
   explicit Enumeration(Space space) : space_(std::move(space)) {
     detail::check_solution_member<SkeletonSpace>();
   }
@@ -49,6 +60,7 @@ class Enumeration {
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }
 
+  /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
  private:

@@ -92,6 +92,10 @@ consteval bool check_fold_space() {
 /// `combine` is associative and commutative. `get_operation` and `finish` are optional. With `get_key`,
 /// states with equal keys have equal values, which a MemoCache of at most `max_memo_bytes` keeps on each
 /// node.
+///
+/// A state whose children ran on several nodes stays in their partial results until those merge. Each steal
+/// between nodes leaves two or three such records, of about 50 bytes plus an Operation and a Value, and at
+/// most one more for each level of the tree.
 template <typename Space>
 class Fold {
   using SkeletonSpace = detail::SkeletonSpace<Space>;
@@ -107,13 +111,16 @@ class Fold {
   using Result = detail::FoldResult<Operation, Value>;
   using Bag = detail::FoldStack<State, Operation, Value, MemoKey>;
 
+  /// `space` may point into the problem, which outlives the search.
   explicit Fold(Space space, std::uint64_t max_memo_bytes = MemoCache<int, int>::default_max_bytes)
       : space_(std::move(space)), max_memo_bytes_(max_memo_bytes) {}
 
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }
 
+  /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
+  /// Returns the value of the root, which the job prints.
   [[nodiscard]] static Value report(const Result& result) { return result.compute_root_value(); }
 
  private:

@@ -12,6 +12,7 @@
 
 namespace lifeline {
 
+/// Whether lower or higher objective values are better.
 enum class Goal : std::uint8_t { minimize, maximize };
 
 namespace detail {

@@ -10,8 +10,14 @@
 
 namespace lifeline {
 
+/// In best-first order, workers expand the states with the best bounds in the whole job. A sixteenth of the
+/// time goes into depth-first dives, which supply incumbents. A worker first probes a state depth-first with
+/// a tighter threshold, and expands it only if that takes too long, so work is repeated.
 enum class SearchOrder : std::uint8_t { depth_first, best_first };
 
+/// The optional second argument of BranchAndBound. `window`, `best_count`, `target` and a gap exclude each
+/// other, and the last two exclude `is_deterministic`. A space with `get_cost` allows no list and no
+/// deterministic witness. Lists are ordered by value and then by witness, and equal solutions count once.
 template <typename Value>
 struct BranchAndBoundOptions {
   /// Also list the solutions within this distance of the optimum.
@@ -31,7 +37,8 @@ struct BranchAndBoundOptions {
   std::optional<Value> absolute_gap{};
   /// Seek only solutions that are at least this good.
   std::optional<Value> objective_limit{};
-  /// The rounding error of floating-point values and bounds, in place of the default of Objective.
+  /// A window, the last value of a list and an objective limit include floating-point values up to this far
+  /// beyond them. The default is 1e-12 * max(1, |value|), or 1e-5 times that maximum for a float.
   std::optional<Value> tolerance{};
   /// The JSON text of a witness to start from, or of a result or status that contains one.
   std::optional<std::string> initial_solution{};
@@ -41,6 +48,7 @@ struct BranchAndBoundOptions {
   /// A node whose best-first queue has this size searches depth-first.
   std::uint32_t queue_memory_mib = 128;
 
+  /// Offers the fields as options. An option of the problem replaces one of these with the same name.
   void declare_arguments(Arguments& arguments) {
     declare_arguments(arguments, [](std::string_view text) { return parse_number<Value>(text); });
   }
@@ -91,7 +99,9 @@ struct BranchAndBoundOptions {
     arguments.mark_library_options(first_index);
   }
 
+  /// Whether the result lists solutions.
   [[nodiscard]] bool has_list() const { return window || best_count; }
+  /// Whether the search may finish before it has proven the optimum.
   [[nodiscard]] bool has_gap() const { return gap || absolute_gap; }
 
   /// Returns the number of solutions to keep. One more than a window lists shows whether it is truncated.
@@ -99,7 +109,7 @@ struct BranchAndBoundOptions {
     return window ? max_solution_count + 1ULL : best_count.value_or(1);
   }
 
-  /// Throws InputError.
+  /// Throws InputError if a field is out of range, or two fields exclude each other.
   void check_values() const {
     for (const std::optional<Value>& value : {target, objective_limit}) {
       check_condition(!value || !detail::is_nan(*value),
@@ -133,6 +143,7 @@ struct BranchAndBoundOptions {
     }
   }
 
+  /// Reads what encode() wrote.
   void decode(Decoder& decoder) {
     *this = {};
     std::uint8_t flags = 0;

@@ -14,6 +14,7 @@
 
 namespace lifeline {
 
+/// An objective value, and the witness that has it.
 template <typename Value, typename Witness>
 struct Solution {
   Value value{};
@@ -70,6 +71,7 @@ struct BestSolutions {
     return true;
   }
 
+  /// Returns nothing if no solution is known.
   [[nodiscard]] std::optional<Value> find_best_value() const {
     auto best_value = omitted_value;
     if (!solutions.empty()) {
@@ -96,6 +98,7 @@ struct BestSolutions {
                     std::max({std::min(bounds.pending_bound, pruned_bound), root_bound, bounds.known_bound}));
   }
 
+  /// Keeps the best `capacity` solutions of both.
   void combine(BestSolutions other) {
     root_bound = std::max(root_bound, other.root_bound);
     pruned_bound = std::min(pruned_bound, other.pruned_bound);
@@ -138,6 +141,7 @@ struct BestSolutions {
 
 // The JSON results. Their optional fields are null if there is no solution.
 
+/// The result without options.
 template <typename Value, typename Witness>
 struct OptimumReport {
   std::optional<Value> optimum;
@@ -145,6 +149,7 @@ struct OptimumReport {
   detail::OmittableField<bool> is_found{};  ///< With an objective limit.
 };
 
+/// The result with `window` or `best_count`.
 template <typename Value, typename Witness>
 struct WindowReport {
   std::optional<Value> optimum;
@@ -154,6 +159,7 @@ struct WindowReport {
   detail::OmittableField<bool> is_found{};  ///< With an objective limit.
 };
 
+/// The result with `target`.
 template <typename Value, typename Witness>
 struct TargetReport {
   bool is_found = false;
@@ -161,6 +167,7 @@ struct TargetReport {
   std::optional<Witness> witness;
 };
 
+/// The result with `gap` or `absolute_gap`.
 template <typename Value, typename Witness>
 struct GapReport {
   detail::OmittableField<Value> optimum;  ///< If `value` equals `proven_bound`.
