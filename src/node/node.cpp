@@ -14,30 +14,32 @@ void Node::found_run(RunId run_id, JobDefinition job, RestoredState state) {
 }
 
 void Node::join_run(std::vector<Address> contacts, std::optional<RunId> run_id) {
-  if (lifecycle_->joiner_) {
-    lifecycle_->joiner_->set_contacts(std::move(contacts));
-  } else if (!lifecycle_->member_ && !lifecycle_->exit_) {
-    lifecycle_->start_joiner(std::move(contacts), {});
+  if (Joiner* joiner = lifecycle_->find_joiner()) {
+    joiner->set_contacts(std::move(contacts));
+  } else if (lifecycle_->find_member() == nullptr && !lifecycle_->exit_) {
+    lifecycle_->start_joiner(std::move(contacts), {}, false);
   }
-  if (lifecycle_->joiner_ && run_id) {
-    lifecycle_->joiner_->restrict_to_run(*run_id);
+  if (Joiner* joiner = lifecycle_->find_joiner(); joiner != nullptr && run_id) {
+    joiner->restrict_to_run(*run_id);
   }
 }
 
 bool Node::needs_contacts() const {
+  MemberStack* member = lifecycle_->find_member();
   // R153: after the exit of its voters, a member can give up as soon as its quorum is overdue.
-  return lacks_quorum() || (lifecycle_->member_ && !lifecycle_->exit_ &&
-                            lifecycle_->member_->get_membership().get_detector().are_exits_blocking_quorum());
+  return lacks_quorum() || (member != nullptr && !lifecycle_->exit_ &&
+                            member->get_membership().get_detector().are_exits_blocking_quorum());
 }
 
 bool Node::lacks_quorum() const {
-  return lifecycle_->member_ && !lifecycle_->exit_ &&
-         lifecycle_->member_->get_membership().get_detector().is_quorum_overdue();
+  MemberStack* member = lifecycle_->find_member();
+  return member != nullptr && !lifecycle_->exit_ &&
+         member->get_membership().get_detector().is_quorum_overdue();
 }
 
 void Node::ping_contacts(const std::vector<Address>& contacts) {
   if (needs_contacts()) {
-    lifecycle_->member_->ping_contacts(contacts);
+    lifecycle_->find_member()->ping_contacts(contacts);
   }
 }
 
@@ -46,8 +48,8 @@ void Node::leave_run() {
 }
 
 void Node::cancel_rejoin_delay() {
-  if (lifecycle_->joiner_) {
-    lifecycle_->joiner_->cancel_first_delay();
+  if (Joiner* joiner = lifecycle_->find_joiner()) {
+    joiner->cancel_first_delay();
   }
 }
 
@@ -66,7 +68,8 @@ void Node::request_cancellation(std::string cause) {
 }
 
 std::optional<SnapshotId> Node::request_snapshot() {
-  return lifecycle_->member_ ? std::optional(lifecycle_->member_->request_snapshot()) : std::nullopt;
+  MemberStack* member = lifecycle_->find_member();
+  return member != nullptr ? std::optional(member->request_snapshot()) : std::nullopt;
 }
 
 void Node::report_crashed_process(ProcessNonce nonce) {
@@ -74,8 +77,8 @@ void Node::report_crashed_process(ProcessNonce nonce) {
 }
 
 void Node::request_leave(NodeId id) {
-  if (lifecycle_->member_) {
-    lifecycle_->member_->command_leave(id);
+  if (MemberStack* member = lifecycle_->find_member()) {
+    member->command_leave(id);
   }
 }
 
@@ -88,49 +91,36 @@ void Node::on_message(const Address& source, BytesView message) {
     downloader.on_pieces(source, std::move(*pieces));
   } else if (const std::optional<ValueStatus> status = try_read_message<ValueStatus>(message)) {
     downloader.on_status(source, *status);
-  } else if (lifecycle_->member_) {
-    lifecycle_->member_->on_message(source, message);
-  } else if (lifecycle_->joiner_) {
-    lifecycle_->joiner_->on_message(source, message);
+  } else if (MemberStack* member = lifecycle_->find_member()) {
+    member->on_message(source, message);
+  } else if (Joiner* joiner = lifecycle_->find_joiner()) {
+    joiner->on_message(source, message);
   }
 }
 
 void Node::on_connection_closed(const Address& address) {
-  if (lifecycle_->member_) {
-    lifecycle_->member_->on_connection_closed(address);
+  if (MemberStack* member = lifecycle_->find_member()) {
+    member->on_connection_closed(address);
   }
 }
 
 void Node::on_connection_lost(const Address& address) {
-  if (lifecycle_->member_) {
-    lifecycle_->member_->on_connection_lost(address);
+  if (MemberStack* member = lifecycle_->find_member()) {
+    member->on_connection_lost(address);
   }
 }
 
 void Node::on_connection_refused(const Address& address) {
   lifecycle_->values_.downloader.on_connection_refused(address);
-  if (lifecycle_->member_) {
-    lifecycle_->member_->on_connection_refused(address);
-  } else if (lifecycle_->joiner_) {
-    lifecycle_->joiner_->on_connection_refused(address);
+  if (MemberStack* member = lifecycle_->find_member()) {
+    member->on_connection_refused(address);
+  } else if (Joiner* joiner = lifecycle_->find_joiner()) {
+    joiner->on_connection_refused(address);
   }
 }
 
 Time Node::poll() {
-  Lifecycle& lifecycle = *lifecycle_;
-  if (lifecycle.exit_) {
-    return never;
-  }
-  if (lifecycle.member_) {
-    return lifecycle.poll_member(*lifecycle.member_);
-  }
-  if (lifecycle.joiner_) {
-    return lifecycle.poll_joiner(*lifecycle.joiner_);
-  }
-  if (lifecycle.leave_start_time_ != never) {
-    lifecycle.finish_run(ExitReason::left, {});
-  }
-  return never;
+  return lifecycle_->poll();
 }
 
 const std::optional<NodeExit>& Node::get_exit() const {
@@ -138,21 +128,23 @@ const std::optional<NodeExit>& Node::get_exit() const {
 }
 
 NodeId Node::get_id() const {
-  return lifecycle_->member_ ? lifecycle_->last_id_ : NodeId::none;
+  return lifecycle_->find_member() != nullptr ? lifecycle_->last_id_ : NodeId::none;
 }
 
 NodeStatus Node::get_status() const {
-  NodeStatus status = lifecycle_->member_ ? lifecycle_->member_->get_status() : NodeStatus{};
+  MemberStack* member = lifecycle_->find_member();
+  NodeStatus status = member != nullptr ? member->get_status() : NodeStatus{};
   status.rejected_message_count += lifecycle_->earlier_rejected_message_count_;
   return status;
 }
 
 Duration Node::get_snapshot_age() const {
-  return lifecycle_->member_->get_snapshot_age();
+  return lifecycle_->find_member()->get_snapshot_age();
 }
 
 ViewPointer Node::get_view() const {
-  return lifecycle_->member_ ? lifecycle_->member_->get_context().get_view_pointer() : lifecycle_->last_view_;
+  MemberStack* member = lifecycle_->find_member();
+  return member != nullptr ? member->get_context().get_view_pointer() : lifecycle_->last_view_;
 }
 
 const JobDefinition* Node::get_job() const {
@@ -160,7 +152,8 @@ const JobDefinition* Node::get_job() const {
 }
 
 std::optional<Phase> Node::find_phase() const {
-  return lifecycle_->member_ ? lifecycle_->member_->find_phase() : std::nullopt;
+  MemberStack* member = lifecycle_->find_member();
+  return member != nullptr ? member->find_phase() : std::nullopt;
 }
 
 Time Node::get_download_progress_time() const {
@@ -168,8 +161,9 @@ Time Node::get_download_progress_time() const {
 }
 
 ResultWriterRole Node::get_result_writer_role() const {
-  if (lifecycle_->member_ && !lifecycle_->exit_) {
-    return lifecycle_->member_->get_result_handover().get_writer_role();
+  MemberStack* member = lifecycle_->find_member();
+  if (member != nullptr && !lifecycle_->exit_) {
+    return member->get_result_handover().get_writer_role();
   }
   const RunOutcome& outcome = get_view()->outcome;
   const std::optional<SharedBytes> text =
@@ -181,8 +175,8 @@ ResultWriterRole Node::get_result_writer_role() const {
 }
 
 void Node::end_result_writer_role(bool is_stored, bool is_final) {
-  if (lifecycle_->member_) {
-    lifecycle_->member_->get_result_handover().end_writer_role(is_stored, is_final);
+  if (MemberStack* member = lifecycle_->find_member()) {
+    member->get_result_handover().end_writer_role(is_stored, is_final);
   }
 }
 
@@ -191,7 +185,8 @@ const ReplicaStore& Node::get_replicas() const {
 }
 
 std::uint64_t Node::count_replica_bytes() const {
-  std::uint64_t byte_count = lifecycle_->member_ ? lifecycle_->member_->count_partial_replica_bytes() : 0;
+  MemberStack* member = lifecycle_->find_member();
+  std::uint64_t byte_count = member != nullptr ? member->count_partial_replica_bytes() : 0;
   for (const auto& [id, replica] : lifecycle_->replicas_) {
     const Strand* strand = replica->get_machine().find_strand();
     byte_count += replica->get_memory_bytes() + (strand != nullptr ? strand->get_pending_bytes() : 0);
