@@ -12,6 +12,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/invariant.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -94,7 +96,7 @@ bool FailureDetector::confirm_node(NodeId node, Time since) {
   Peer& peer = entry->second;
   // R122: the peer may have failed unobserved while this node was stalled.
   since = std::max(since, discounted_stall_end_time_);
-  if (peer.answered_ping_time >= since) {
+  if (peer.answer && peer.answer->ping_time >= since) {
     return is_reachable(node);
   }
   // The peer's own pings postpone those of this node, so they cannot be relied on to repeat a lost one.
@@ -180,17 +182,17 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
          (is_frequent ? settings.get_heartbeat_interval() : settings.get_idle_ping_interval());
 }
 
-void FailureDetector::record_answer(Peer& peer) {
+FailureDetector::Answer& FailureDetector::record_answer(Peer& peer) {
   discount_own_outage(peer);
   peer.first_unanswered_time = never;
-  peer.last_answer_time = context_.get_time();
-  peer.has_answered = true;
-  peer.is_refusing = false;
   // The FIN of a sentinel can overtake the last messages on the other connection.
-  peer.has_closed &= context_.get_time() - peer.close_time < context_.get_settings().get_retry_interval();
+  peer.connection.on_answer(context_.get_time() - context_.get_settings().get_retry_interval());
   if (!suspicions_.empty()) {
     schedule_check(context_.get_time());
   }
+  Answer& answer = peer.answer ? *peer.answer : peer.answer.emplace(Answer{});
+  answer.time = context_.get_time();
+  return answer;
 }
 
 void FailureDetector::record_round_trip(NodeId node, Time start_time) {
@@ -228,8 +230,7 @@ void FailureDetector::on_connection_closed(const Address& address) {
   // The next poll drops the entry of a member that is not watched, unless the close turns out to be a loss.
   for (const Member& member : context_.get_view().members) {
     if (member.process.address == address && member.id != context_.get_self()) {
-      peers_[member.id].has_closed = true;
-      peers_[member.id].close_time = context_.get_time();
+      peers_[member.id].connection.on_close(context_.get_time());
       schedule_check(context_.get_time());
     }
   }
@@ -239,7 +240,7 @@ void FailureDetector::on_connection_lost(const Address& address) {
   // The ping opens a new connection, which is refused if the process has crashed.
   update_peers_at(address, [this](NodeId node, Peer& peer) {
     peer.next_ping_time = {};
-    if (peer.has_closed) {
+    if (peer.connection.has_closed()) {
       watch_node(node);
     }
   });
@@ -252,7 +253,7 @@ void FailureDetector::on_connection_refused(const Address& address) {
       context_.trace_branch("early_refusal_ignored");
       peer.next_ping_time = std::min(peer.next_ping_time, admission_expiry_time_);
     } else {
-      peer.is_refusing = true;
+      peer.connection.on_refusal();
     }
   });
 }
@@ -260,7 +261,7 @@ void FailureDetector::on_connection_refused(const Address& address) {
 void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
   const Member* member = context_.get_view().find_member(node);
   if (member != nullptr && member->process.nonce != nonce && peers_.contains(node)) {
-    peers_[node].is_refusing = peers_[node].has_closed = true;
+    peers_[node].connection.on_replacement();
     schedule_check(context_.get_time());
   }
 }
@@ -299,8 +300,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   // repeats it.
   quorum_tracker_.record_quorum(context_.get_time() - ping.confirmation->age);
   Peer& peer = entry->second;
-  record_answer(peer);
-  peer.lacks_quorum = ping.confirmation->lacks_quorum;
+  record_answer(peer).lacks_quorum = ping.confirmation->lacks_quorum;
   // Both endpoints of a congested link measure it.
   if (!context_.get_view().has_ended() && peer.slowdown == 1) {
     peer.next_ping_time = context_.get_time() + get_ping_interval(peer) * 5 / 4;
@@ -319,11 +319,11 @@ void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
   quorum_tracker_.record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
-    record_answer(entry->second);
-    entry->second.answered_ping_time = std::max(entry->second.answered_ping_time, pong.ping_send_time);
-    entry->second.has_closed &= pong.ping_send_time < entry->second.close_time;
-    entry->second.lacks_quorum = pong.quorum.lacks_quorum;
-    entry->second.was_isolated = pong.was_isolated;
+    Answer& answer = record_answer(entry->second);
+    answer.ping_time = std::max(answer.ping_time, pong.ping_send_time);
+    answer.lacks_quorum = pong.quorum.lacks_quorum;
+    answer.was_isolated = pong.was_isolated;
+    entry->second.connection.on_answer(pong.ping_send_time);
   }
 }
 
@@ -335,7 +335,7 @@ void FailureDetector::poll() {
   discount_congestion();
   poll_shortened_lease();
   for (const auto& [node, peer] : peers_) {
-    if (peer.has_exited()) {
+    if (peer.connection.has_exited()) {
       record_exits({node});
     }
   }
@@ -387,7 +387,7 @@ Duration FailureDetector::get_unanswered_duration(const Peer& peer) const {
 void FailureDetector::replace_dead_neighbors() {
   const View& view = context_.get_view();
   if (view.has_ended() || peers_.empty() ||
-      !std::ranges::all_of(std::views::values(peers_), &Peer::is_refusing)) {
+      !std::ranges::all_of(std::views::values(peers_), &ConnectionEvidence::is_refusing, &Peer::connection)) {
     return;
   }
   std::vector<NodeId> candidates = view.slots;
@@ -454,7 +454,7 @@ bool FailureDetector::was_isolated(NodeId node) const {
                context_.get_time() - context_.get_detection_settings().get_outage_history_duration();
   }
   const auto entry = peers_.find(node);
-  return entry != peers_.end() && entry->second.was_isolated;
+  return entry != peers_.end() && entry->second.answer.value_or(Answer{}).was_isolated;
 }
 
 // R50: no other voter can tell the only one that the outage is its own. With one peer, nothing can.
@@ -469,9 +469,13 @@ Duration FailureDetector::get_accusation_timeout() const {
 void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   const Time now = context_.get_time();
   const JobSettings& settings = context_.get_detection_settings();
+  check_invariant(node != context_.get_self(), "a node does not watch itself");
+  check_invariant(peer.first_unanswered_time == never ||
+                      (peer.first_unanswered_time <= now && peer.last_ping_time != Time::min()),
+                  "a silence began with a ping, in the past");
   if (now >= peer.next_ping_time) {
     // A confirmation would delay the takeover from a coordinator that can only send, so voters get none.
-    const bool is_confirmed = peer.has_answered && peer.first_unanswered_time == never &&
+    const bool is_confirmed = peer.answer && peer.first_unanswered_time == never &&
                               context_.get_self() < node && !context_.get_view().is_voter(node);
     messenger_.send(node,
                     Ping{.send_time = now,
@@ -487,13 +491,13 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   }
   schedule_check(peer.next_ping_time);
   const bool has_allowance =
-      !peer.has_answered && !peer.is_refusing && peer.first_unanswered_time >= allowance_start_time_;
+      !peer.answer && !peer.connection.is_refusing() && peer.first_unanswered_time >= allowance_start_time_;
   const Duration silence = get_silence(node) - (has_allowance ? get_first_contact_allowance() : Duration{});
   if (silence >= settings.get_suspicion_timeout()) {
     suspicions_.push_back({.observer = context_.get_self(),
                            .suspect = node,
                            .is_accusation = silence >= get_accusation_timeout(),
-                           .has_exited = peer.has_exited()});
+                           .has_exited = peer.connection.has_exited()});
   }
   for (const Duration threshold :
        {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), get_accusation_timeout()}) {
@@ -522,23 +526,23 @@ Duration FailureDetector::get_silence(NodeId node) const {
     return {};
   }
   const Peer& peer = entry->second;
-  if (peer.has_exited()) {
+  if (peer.connection.has_exited()) {
     return Duration::max();
   }
   const Duration silence = get_unanswered_duration(peer);
-  return peer.is_refusing ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
+  return peer.connection.is_refusing() ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
                           : silence;
 }
 
 bool FailureDetector::is_refusing(NodeId node) const {
   const auto entry = peers_.find(node);
-  return entry != peers_.end() && entry->second.is_refusing;
+  return entry != peers_.end() && entry->second.connection.is_refusing();
 }
 
 bool FailureDetector::is_responsive(NodeId node) const {
   const auto entry = peers_.find(node);
   return node == context_.get_self() ||
-         (entry != peers_.end() && entry->second.has_answered &&
+         (entry != peers_.end() && entry->second.answer &&
           get_silence(node) < context_.get_detection_settings().get_heartbeat_interval());
 }
 
@@ -546,7 +550,7 @@ std::optional<Duration> FailureDetector::find_answer_age(NodeId node) const {
   if (node == context_.get_self()) {
     return Duration{};
   }
-  return is_responsive(node) ? std::optional(context_.get_time() - peers_.at(node).last_answer_time)
+  return is_responsive(node) ? std::optional(context_.get_time() - peers_.at(node).answer.value_or(Answer{}).time)
                              : std::nullopt;
 }
 
@@ -591,7 +595,7 @@ NodeId FailureDetector::get_coordinator() const {
     const bool is_eligible =
         voter == context_.get_self()
             ? has_quorum() && !is_yielding_role()
-            : entry == peers_.end() || (is_reachable(voter) && !entry->second.lacks_quorum);
+            : entry == peers_.end() || (is_reachable(voter) && !entry->second.answer.value_or(Answer{}).lacks_quorum);
     if (is_eligible) {
       return voter;
     }
@@ -632,7 +636,7 @@ bool FailureDetector::is_quorum_lost() const {
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {
   return std::ranges::all_of(peers_, [epoch](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.epoch >= epoch || peer.is_refusing || !peer.is_neighbor;
+    return peer.epoch >= epoch || peer.connection.is_refusing() || !peer.is_neighbor;
   });
 }
 

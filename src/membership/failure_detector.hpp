@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "membership/connection_evidence.hpp"
 #include "membership/messages.hpp"
 #include "membership/messenger.hpp"
 #include "membership/quorum_tracker.hpp"
@@ -116,32 +117,34 @@ class FailureDetector {
   void disable_first_contact_allowance();
 
  private:
+  /// The sum of a peer's answers.
+  struct Answer {
+    Time time{};                   ///< Of the latest one.
+    Time ping_time = Time::min();  ///< The send time of the latest ping that it has answered.
+    bool was_isolated = false;     ///< By its latest pong.
+    bool lacks_quorum = false;     ///< By its latest pong or confirmation.
+  };
+
   struct Peer {
+    // Why it is watched:
     bool is_neighbor = false;
     Time frequent_end_time{};  ///< Until then it is pinged at every heartbeat.
     Time link_watch_end_time{};
+    // What this node has sent:
     Time next_ping_time{};
     Time last_ping_time = Time::min();
-    Time answered_ping_time = Time::min();  ///< The send time of the latest ping that it has answered.
-    Time first_unanswered_time = never;     ///< Congestion advances it (R250).
-    double slowdown = 1;                    ///< Since the latest check.
-    Time last_answer_time{};
+    /// `never` while no ping is unanswered. Congestion advances it (R250).
+    Time first_unanswered_time = never;
+    double slowdown = 1;  ///< Since the latest check.
+    // What it has observed:
+    std::optional<Answer> answer;  ///< Empty before the first contact.
+    ConnectionEvidence connection;
     Epoch epoch = 0;
-    bool has_answered = false;
-    bool was_isolated = false;  ///< By its latest pong.
-    // Since its last answer:
-    Time close_time{};
-    bool is_refusing = false;
-    bool has_closed = false;  ///< Its host has sent a FIN.
-    bool lacks_quorum = false;
-
-    /// R30: a firewall can refuse and reset connections, but closes none.
-    [[nodiscard]] bool has_exited() const { return is_refusing && has_closed; }
   };
 
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
-  void record_answer(Peer& peer);
+  Answer& record_answer(Peer& peer);
   void shorten_lease(std::optional<Duration> lease);
   void poll_shortened_lease();
   void record_exits(const std::set<NodeId>& nodes);
