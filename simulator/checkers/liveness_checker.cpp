@@ -56,7 +56,7 @@ void LivenessChecker::on_view(const View& view) {
   check_move_counts(view);
   const bool was_waiting = is_waiting_for_disk_;
   is_waiting_for_disk_ =
-      view.is_saving_leave_snapshot() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
+      view.is_saving_leave_snapshot() || view.has_unloaded_shard() || view.has_started_final_snapshot();
   if (was_waiting != is_waiting_for_disk_ || needs_joiner_) {
     disk_wait_end_time_ = cluster_->get_time();
   }

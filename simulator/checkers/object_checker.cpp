@@ -207,7 +207,7 @@ void ObjectChecker::check_client_progress() {
 }
 
 void ObjectChecker::on_view(const View& view) {
-  if (view.snapshot_origin.is_final) {
+  if (view.has_started_final_snapshot()) {
     final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
   }
   start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());

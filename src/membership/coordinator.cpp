@@ -370,7 +370,7 @@ void Coordinator::check_unavailable_shards() {
                      .text = SharedBytes(fmt::format(
                          "shard_lost: every replica of shard {} {}", to_number(*id),
                          can_return ? "was unreachable for the recovery timeout" : "has crashed")),
-                     .may_continue = !view.recovery.suspension || view.recovery.suspension->may_continue});
+                     .may_continue = !view.recovery.suspension || view.recovery.suspension->may_continue()});
   }
 }
 

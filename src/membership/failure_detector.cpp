@@ -530,8 +530,9 @@ Duration FailureDetector::get_silence(NodeId node) const {
     return Duration::max();
   }
   const Duration silence = get_unanswered_duration(peer);
-  return peer.connection.is_refusing() ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
-                          : silence;
+  return peer.connection.is_refusing()
+             ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
+             : silence;
 }
 
 bool FailureDetector::is_refusing(NodeId node) const {
@@ -550,8 +551,9 @@ std::optional<Duration> FailureDetector::find_answer_age(NodeId node) const {
   if (node == context_.get_self()) {
     return Duration{};
   }
-  return is_responsive(node) ? std::optional(context_.get_time() - peers_.at(node).answer.value_or(Answer{}).time)
-                             : std::nullopt;
+  return is_responsive(node)
+             ? std::optional(context_.get_time() - peers_.at(node).answer.value_or(Answer{}).time)
+             : std::nullopt;
 }
 
 bool FailureDetector::is_reachable(NodeId node) const {
@@ -595,7 +597,8 @@ NodeId FailureDetector::get_coordinator() const {
     const bool is_eligible =
         voter == context_.get_self()
             ? has_quorum() && !is_yielding_role()
-            : entry == peers_.end() || (is_reachable(voter) && !entry->second.answer.value_or(Answer{}).lacks_quorum);
+            : entry == peers_.end() ||
+                  (is_reachable(voter) && !entry->second.answer.value_or(Answer{}).lacks_quorum);
     if (is_eligible) {
       return voter;
     }

@@ -5,7 +5,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <utility>
 
 #include "wire/types.hpp"
 
@@ -15,13 +14,18 @@ namespace lifeline::detail {
 using SnapshotId = Ordinal<struct SnapshotTag>;
 
 struct Suspension {
-  std::string cause;
-  bool may_continue = false;     ///< Nodes that were not told to leave resume the job at once.
-  bool is_cancellation = false;  ///< The job ends as cancelled, also if no final snapshot can be saved.
+  /// R123: a later kind replaces an earlier one. Only a departure can be withdrawn.
+  enum class Kind : std::uint16_t {
+    departure,     ///< All members are leaving.
+    interrupt,     ///< All nodes exit.
+    cancellation,  ///< The job ends as cancelled, also if no final snapshot can be saved.
+  };
 
-  /// R123: an interrupt replaces the request of the leavers, which can be withdrawn. A cancellation replaces
-  /// both.
-  [[nodiscard]] std::pair<bool, bool> get_priority() const { return {is_cancellation, !may_continue}; }
+  std::string cause;
+  Kind kind = Kind::interrupt;
+
+  /// Whether nodes that were not told to leave resume the job at once.
+  [[nodiscard]] bool may_continue() const { return kind == Kind::departure; }
 
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
@@ -59,7 +63,7 @@ struct RecoveryState {
     saved_snapshot = std::max(saved_snapshot, other.saved_snapshot);
     failure = std::max(failure, other.failure);
     overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
-    if (!suspension || (other.suspension && other.suspension->get_priority() > suspension->get_priority())) {
+    if (!suspension || (other.suspension && other.suspension->kind > suspension->kind)) {
       suspension = other.suspension;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
@@ -67,7 +71,7 @@ struct RecoveryState {
 
   /// R123: drops a suspension that leavers have requested. It holds only while View::is_vacating.
   void withdraw_leaver_suspension() {
-    if (suspension && suspension->may_continue) {
+    if (suspension && suspension->may_continue()) {
       suspension.reset();
     }
   }

@@ -48,26 +48,38 @@ bool depends_on_leavers(const View& view) {
   return !can_continue_with(view, [&](NodeId id) { return !view.find_member(id)->is_leaving; });
 }
 
+StopStage compute_stop_stage(const View& next, const View& view) {
+  const RecoveryState& recovery = next.recovery;
+  if (!recovery.suspension && !next.is_vacating) {
+    return StopStage::none;
+  }
+  if (view.stop_stage == StopStage::saved) {
+    return StopStage::saved;
+  }
+  if (view.stop_stage != StopStage::saving && recovery.started_snapshot <= view.recovery.started_snapshot) {
+    return StopStage::requested;
+  }
+  if (recovery.has_running_snapshot()) {
+    return StopStage::saving;
+  }
+  return recovery.is_snapshot_failing() ? StopStage::requested : StopStage::saved;
+}
+
 void update_snapshots(View& next, const View& view) {
   const RecoveryState& recovery = next.recovery;
-  SnapshotOrigin& origin = next.snapshot_origin;
   if (recovery.started_snapshot > view.recovery.started_snapshot) {
-    origin = {.epoch = next.epoch,
-              .shard_count = static_cast<std::uint32_t>(next.shards.size()),
-              .next_shard_id = next.next_shard_id,
-              .deleted_totals = next.deleted_totals,
-              .starting_shard = next.starting_shard,
-              .phase = next.phase,
-              .member_memory = next.sum_memory_limits(true),
-              .is_final = true,
-              .follows_final_snapshot = view.has_final_snapshot(),
-              .has_finishing_leaver = next.has_finishing_leaver()};
+    next.snapshot_origin = {.epoch = next.epoch,
+                            .shard_count = static_cast<std::uint32_t>(next.shards.size()),
+                            .next_shard_id = next.next_shard_id,
+                            .deleted_totals = next.deleted_totals,
+                            .starting_shard = next.starting_shard,
+                            .phase = next.phase,
+                            .member_memory = next.sum_memory_limits(true),
+                            .has_finishing_leaver = next.has_finishing_leaver()};
   }
-  origin.follows_final_snapshot = origin.follows_final_snapshot && next.is_stopping();
-  if (!recovery.has_running_snapshot() && !origin.follows_final_snapshot) {
-    origin.is_final &= !recovery.is_snapshot_failing();
-  }
-  origin.is_final = origin.is_final && next.is_stopping();
+  next.stop_stage = compute_stop_stage(next, view);
+  check_invariant(next.stop_stage != StopStage::saved || recovery.saved_snapshot > 0,
+                  "a run with a final snapshot has saved a snapshot");
   if (!next.needs_leave_snapshot()) {
     next.leave_snapshot = 0;
   } else if (view.leave_snapshot == 0) {

@@ -173,13 +173,16 @@ struct SnapshotOrigin {
   ShardId starting_shard = root_shard;
   PhaseDescriptor phase;
   MemoryLimits member_memory;
-  /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed, or
-  /// `follows_final_snapshot`. Meanwhile no operation of a task or client is executed.
-  bool is_final = false;
-  /// An earlier final snapshot is saved and no operation has followed it, so this one only adds finished
-  /// tasks.
-  bool follows_final_snapshot = false;
   bool has_finishing_leaver = false;  ///< The snapshot lacks tasks that a leaver may still finish.
+};
+
+/// How far a run is with stopping. It stops while it has a suspension or is vacating, and returns to `none`
+/// from any stage when that ends.
+enum class StopStage : std::uint16_t {
+  none,
+  requested,  ///< The next snapshot is a final one.
+  saving,     ///< A final snapshot is running. If it fails, the stage is `requested` again.
+  saved,      ///< A further snapshot only adds finished tasks, so it may fail.
 };
 
 /// The snapshot from which a run starts.
@@ -238,6 +241,7 @@ struct View {
   SnapshotId leave_snapshot = 0;
   /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
   bool is_vacating = false;
+  StopStage stop_stage = StopStage::none;
   /// The founder lacked the job directory, so no member ever has it, and clients are answered without the
   /// log.
   bool is_private_run = false;
@@ -289,14 +293,14 @@ struct View {
   [[nodiscard]] bool are_all_leaving() const;
   [[nodiscard]] bool has_finishing_leaver() const;
 
-  /// Whether a saved snapshot holds every operation that was executed.
-  [[nodiscard]] bool has_final_snapshot() const {
-    return snapshot_origin.follows_final_snapshot ||
-           (snapshot_origin.is_final && !recovery.has_running_snapshot());
-  }
-
   /// Whether the next snapshot is a final one.
-  [[nodiscard]] bool is_stopping() const { return recovery.suspension || is_vacating; }
+  [[nodiscard]] bool is_stopping() const { return stop_stage != StopStage::none; }
+
+  /// R20: from then on, no operation of a task or client is executed.
+  [[nodiscard]] bool has_started_final_snapshot() const { return stop_stage >= StopStage::saving; }
+
+  /// Whether a saved snapshot holds every operation that was executed.
+  [[nodiscard]] bool has_final_snapshot() const { return stop_stage == StopStage::saved; }
 
   /// R21: whether so few members stay that they could not save the job in time, if their notice came next.
   /// R213: that is also so if none of them has the job directory.

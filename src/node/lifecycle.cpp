@@ -26,7 +26,7 @@ constexpr const char* incomplete_handover_cause = "the handover was incomplete a
 
 RecoveryState make_leave_snapshot_request() {
   RecoveryState request;
-  request.suspension = Suspension{.cause = leave_snapshot_cause, .may_continue = true};
+  request.suspension = Suspension{.cause = leave_snapshot_cause, .kind = Suspension::Kind::departure};
   return request;
 }
 
@@ -62,7 +62,8 @@ void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay
                             .process = options_.process,
                             .lacks_search = dependencies_.poll_search_construction && !job_};
   const RunId run_id = last_view_ ? last_view_->run_id : RunId::none;
-  auto joiner = std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
+  auto joiner =
+      std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
   joiner->set_contacts(std::move(contacts));
   state_ = Joining{.joiner = std::move(joiner),
                    .deadline = get_time() + delay + options_.join_timeout,
@@ -215,8 +216,7 @@ Time Node::Lifecycle::poll_joiner(Joining& joining) {
     finish_run(ExitReason::leave_timeout,
                "this node was evicted with a shard's last replicas, and was not admitted again before the "
                "leave timeout");
-  } else if (!joining.is_evicted_replica && leave_ &&
-             (!joiner.may_be_admitted() || now >= leave_deadline)) {
+  } else if (!joining.is_evicted_replica && leave_ && (!joiner.may_be_admitted() || now >= leave_deadline)) {
     finish_run(ExitReason::left, {});
   } else if (now >= joining.deadline) {
     finish_run(ExitReason::join_timeout,
@@ -281,7 +281,8 @@ Time Node::Lifecycle::poll_member(Serving& serving) {
   const Time now = get_time();
   if (view.has_ended()) {
     // The node stays until its neighbors know the outcome, since they may have no other source.
-    serving.linger_deadline = std::min(serving.linger_deadline, now + member.get_context().get_settings().lease);
+    serving.linger_deadline =
+        std::min(serving.linger_deadline, now + member.get_context().get_settings().lease);
     const bool are_neighbors_informed =
         now >= serving.linger_deadline || membership.get_detector().have_neighbors_reached(view.epoch);
     if (membership.is_removed() || (are_neighbors_informed && member.get_result_handover().is_complete())) {

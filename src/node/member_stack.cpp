@@ -26,7 +26,7 @@ MachineFactory make_machine_factory(const NodeDependencies& dependencies, const 
 PauseCause find_pause_cause(const View& view, const SolutionService& solutions, bool has_update_backlog,
                             const KeyService& keys) {
   // What the workers did after a final capture would be repeated, and would enlarge the held captures.
-  if (view.snapshot_origin.is_final) {
+  if (view.has_started_final_snapshot()) {
     return PauseCause::suspension;
   }
   if (solutions.is_backlogged()) {

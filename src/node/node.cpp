@@ -64,7 +64,7 @@ void Node::request_end(RunState state, std::string cause) {
 
 void Node::request_cancellation(std::string cause) {
   lifecycle_->add_recovery_request(
-      {.suspension = Suspension{.cause = std::move(cause), .is_cancellation = true}});
+      {.suspension = Suspension{.cause = std::move(cause), .kind = Suspension::Kind::cancellation}});
 }
 
 std::optional<SnapshotId> Node::request_snapshot() {

@@ -41,7 +41,8 @@ Duration RejoinPolicy::on_removal(MemberStack& member, bool is_evicted_replica) 
   const std::optional<std::string> eviction_cause = find_eviction_cause(member);
   must_report_straggler_ = eviction_cause && !context.get_view().is_straggler(context.get_self());
   straggler_cause_ = straggler_detector.get_cause().value_or(eviction_cause.value_or(straggler_cause_));
-  suspects_broken_link_ = !member.get_membership().get_detector().has_recent_outage() && !member.is_straggler();
+  suspects_broken_link_ =
+      !member.get_membership().get_detector().has_recent_outage() && !member.is_straggler();
   if (is_evicted_replica) {
     // R56: the shard waits for this process. A leaver or a straggler hands it over under its next id.
     environment_.trace_branch("evicted_replica_rejoins");

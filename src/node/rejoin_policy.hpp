@@ -31,8 +31,8 @@ class RejoinPolicy {
   Time last_removal_time_ = Time::min();
   std::uint32_t short_membership_count_ = 0;               ///< Consecutive.
   std::map<Address, std::uint32_t> link_eviction_counts_;  ///< Consecutive, by silent peer.
-  bool suspects_broken_link_ = false;                      ///< The latest eviction happened without an outage.
-  Time last_fence_time_ = never;                           ///< Of the latest such eviction.
+  bool suspects_broken_link_ = false;  ///< The latest eviction happened without an outage.
+  Time last_fence_time_ = never;       ///< Of the latest such eviction.
   Duration rejoin_delay_{};
   /// Until `straggler_return_time_`, the node reports this as soon as it is a member. That happens if it
   /// joins for this purpose, or if a join request that its slow link has delayed gets it admitted.

@@ -130,7 +130,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   const View& view = context_.get_view();
   const bool is_client = requester.node == NodeId::none;
   // R20: the next run would take back the effect of a request that follows the final capture.
-  if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
+  if (requester.epoch > view.epoch || (view.has_started_final_snapshot() && !requester.is_monitor)) {
     return false;
   }
   if (requester.needs_durable_replies() && (are_clients_held_ || log_writer_.is_congested())) {
@@ -313,7 +313,7 @@ std::optional<std::string> HomeService::poll() {
 void HomeService::release_set_up_steps(Primary& primary) {
   const View& view = context_.get_view();
   if (get_object_machine(primary).has_large_set_up_before(view.phase.index) && primary.is_serving() &&
-      !primary.is_congested() && !view.snapshot_origin.is_final) {
+      !primary.is_congested() && !view.has_started_final_snapshot()) {
     primary.submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::release_set_up_steps,
                                                 .phase_index = view.phase.index}),
                            Urgency::deferred);
@@ -352,7 +352,7 @@ void HomeService::expire_sessions() {
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= make_term(expiry_epoch_);
-    if (is_first || !is_settled || are_clients_waiting || context_.get_view().snapshot_origin.is_final ||
+    if (is_first || !is_settled || are_clients_waiting || context_.get_view().has_started_final_snapshot() ||
         !primary->is_serving()) {
       continue;
     }

@@ -32,8 +32,7 @@ SnapshotMonitor::Warning SnapshotMonitor::find_warning(const View& view) const {
   const Duration age = age_->get_duration();
   const std::optional<SnapshotProblem> problem = find_snapshot_problem(view, settings, age);
   const std::string age_text = format_duration(to_seconds(age));
-  if (view.recovery.suspension && !view.recovery.suspension->may_continue &&
-      !view.recovery.suspension->is_cancellation) {
+  if (view.recovery.suspension && view.recovery.suspension->kind == Suspension::Kind::interrupt) {
     const std::string choice =
         fmt::format("a second Ctrl-C stops at once, and loses the work of the last {}", age_text);
     if (!problem || problem->kind == SnapshotProblem::Kind::stale) {

@@ -117,7 +117,7 @@ void SnapshotService::poll(RecoveryState& report, const std::function<bool()>& m
 // R32: the notice may not last for the rest of a snapshot that is not final and for the final one.
 bool SnapshotService::must_replace_running_snapshot() const {
   const View& view = context_.get_view();
-  return is_stopping_ && can_save_ && coordinator_.is_active() && !view.snapshot_origin.is_final &&
+  return is_stopping_ && can_save_ && coordinator_.is_active() && !view.has_started_final_snapshot() &&
          manifest_snapshot_ < view.recovery.started_snapshot && view.is_vacating &&
          coordinator_.get_notices().has_time_for_new_snapshot(context_.get_time());
 }
@@ -135,11 +135,11 @@ void SnapshotService::poll_running_snapshot() {
 void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
-  if (recovery.suspension && recovery.suspension->is_cancellation &&
+  if (recovery.suspension && recovery.suspension->kind == Suspension::Kind::cancellation &&
       (!can_save_ || recovery.is_snapshot_failing())) {
     return end_suspended_run(*recovery.suspension);
   }
-  const bool may_wait = !recovery.suspension || recovery.suspension->may_continue;
+  const bool may_wait = !recovery.suspension || recovery.suspension->may_continue();
   if (view.has_final_snapshot() && view.snapshot_origin.has_finishing_leaver && can_save_ && may_wait) {
     // R32: the final snapshot did not wait for the running tasks, so one more saves those that have finished.
     if (!view.has_finishing_leaver()) {
@@ -148,12 +148,12 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
     }
     return;
   }
-  if (view.snapshot_origin.is_final || !can_save_) {
+  if (view.has_started_final_snapshot() || !can_save_) {
     // A run that cannot be saved goes on, unless its nodes must exit anyway. R92: they wait for frozen
     // holders as long as their notice permits.
     if (recovery.suspension &&
         (is_saved(view) ? may_end_run()
-                        : recovery.suspension->may_continue && view.list_evicted_replicas().empty())) {
+                        : recovery.suspension->may_continue() && view.list_evicted_replicas().empty())) {
       end_suspended_run(*recovery.suspension);
     }
     return;
@@ -166,10 +166,11 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
 
 void SnapshotService::end_suspended_run(const Suspension& suspension) {
   if (!coordinator_.has_outcome()) {
-    coordinator_.propose_outcome(
-        {.state = suspension.is_cancellation ? RunState::cancelled : RunState::suspended,
-         .text = SharedBytes(suspension.cause),
-         .may_continue = suspension.may_continue});
+    coordinator_.propose_outcome({.state = suspension.kind == Suspension::Kind::cancellation
+                                               ? RunState::cancelled
+                                               : RunState::suspended,
+                                  .text = SharedBytes(suspension.cause),
+                                  .may_continue = suspension.may_continue()});
   }
 }
 

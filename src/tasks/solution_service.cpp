@@ -98,7 +98,7 @@ void SolutionService::poll_root(Primary& root) {
   const std::uint32_t run_number = context_.get_job().run_number;
   // A write beyond the ranges of a final snapshot would be taken back. If the exit of its process interrupted
   // it, the next run would have to move the whole file (R26).
-  if (context_.get_view().snapshot_origin.is_final) {
+  if (context_.get_view().has_started_final_snapshot()) {
     return;
   }
   if (opened_file_.term == root.get_config().term) {

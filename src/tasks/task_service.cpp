@@ -149,7 +149,7 @@ std::vector<Supply> TaskService::poll(Report& report) {
     }
     // R97: a new term would delay a final snapshot, during which no task starts anyway.
     if (speculation_.poll_rollback() ||
-        (!is_stopping_ && !context_.get_view().snapshot_origin.is_final && workers_.needs_rollback())) {
+        (!is_stopping_ && !context_.get_view().has_started_final_snapshot() && workers_.needs_rollback())) {
       context_.trace_branch("rollback_requested");
       report.rollbacks[own_shard_] = own_term_;
     }

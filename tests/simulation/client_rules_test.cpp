@@ -198,7 +198,7 @@ TEST_P(ClientRules, R123DelayedSuspensionRequestOfALeaverPausesNoRunThatHasResum
   replace_all_nodes(1s);
   EXPECT_EQ(wait_for_call(start_increment())->result, encode(0L));
   RecoveryState request;
-  request.suspension = Suspension{.cause = "every node has left", .may_continue = true};
+  request.suspension = Suspension{.cause = "every node has left", .kind = Suspension::Kind::departure};
   Process& sender = get_cluster().get_process(get_view().members.front().id);
   inject_message(sender, get_coordinator(), Report{.recovery = request});
   // A coordinator that kept the request would propose views in a loop.

@@ -180,7 +180,7 @@ TEST_P(SnapshotRules, R20NoOperationIsExecutedAfterTheFinalCapture) {
   };
   wait_until([&, reads = start_reads()] { return std::ranges::all_of(reads, is_answered); }, 60s);
   get_faults().suspend_run(get_coordinator());
-  wait_until([&] { return get_view().snapshot_origin.is_final; });
+  wait_until([&] { return get_view().has_started_final_snapshot(); });
   get_cluster().run_for(100ms);  // All nodes get that view.
   // The client has its sessions, and no earlier call that could delay these.
   std::vector<CallPointer> calls = start_reads();
@@ -215,7 +215,7 @@ TEST_P(SnapshotRules, R20ReplacementContinuesTheRunAfterAFinalSnapshot) {
   get_objects().start_traffic(10ms);
   get_faults().reclaim_processes(get_cluster().get_live_processes());
   wait_until(
-      [&] { return get_view().snapshot_origin.is_final && !get_view().recovery.has_running_snapshot(); });
+      [&] { return get_view().has_started_final_snapshot() && !get_view().recovery.has_running_snapshot(); });
   get_cluster().start_process();
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
@@ -273,7 +273,7 @@ TEST_P(SnapshotRules, R32FinalSnapshotReplacesThatOfTheLeavers) {
   start_slow_run(8, 3s);
   wait_for_snapshot(request_snapshot());
   reclaim_all_nodes(50ms);
-  EXPECT_TRUE(get_view().snapshot_origin.is_final);
+  EXPECT_TRUE(get_view().has_started_final_snapshot());
   EXPECT_EQ(get_view().recovery.started_snapshot, get_view().recovery.settled_snapshot + 2);
   expect_final_snapshot();
 }
@@ -282,7 +282,7 @@ TEST_P(SnapshotRules, R32FinalSnapshotReplacesAPeriodicOne) {
   start_slow_run(4, 3s);
   request_snapshot();
   reclaim_all_nodes(0ms);
-  wait_until([&] { return get_view().snapshot_origin.is_final; }, 200ms);
+  wait_until([&] { return get_view().has_started_final_snapshot(); }, 200ms);
   expect_final_snapshot();
 }
 
