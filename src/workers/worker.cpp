@@ -232,8 +232,7 @@ void Worker::run_bag() {
     }
     // At the end of a time slice, the worker exchanges its bag for the earliest chunk of the pool.
     if (requests_->is_halted() ||
-        (bag_->is_ordered() && pacing_.has_slice_ended(time_) && !is_retry_pending() &&
-         bag_->get_order_request() != OrderRequest::keep_tasks)) {
+        (bag_->is_ordered() && pacing_.has_slice_ended(time_) && !is_retry_pending())) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::wait_for_chunk);
       return;

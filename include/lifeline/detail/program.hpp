@@ -132,7 +132,6 @@ inline std::uint64_t make_chunk_priority(std::uint64_t bag_priority) {
 /// What a bag with a private queue asks of its worker between two batches.
 enum class OrderRequest : std::uint8_t {
   none,
-  keep_tasks,     ///< Its time slice should not end now.
   publish_tasks,  ///< Its queue is large.
   load_chunk,     ///< The earliest available chunk precedes its tasks.
 };
