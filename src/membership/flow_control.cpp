@@ -321,9 +321,13 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost) {
   // The limit keeps one peer that resumes from a pause from dominating the mean.
   delivery_time_ +=
       std::min(now - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
-  link.pacing_interval =
-      window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
-  link.pacing_end_time = now + link.pacing_interval;
+  // Only a burst that was sent after the interval's latest change shows its effect. The bursts that one stall
+  // of the peer has delayed would otherwise each double it.
+  if (link.pacing_interval == Duration{} || burst.send_time >= link.pacing_end_time - link.pacing_interval) {
+    link.pacing_interval =
+        window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
+    link.pacing_end_time = now + link.pacing_interval;
+  }
   link.min_round_trip = std::min(link.min_round_trip, sample.round_trip);
   window_.add_sample(sample);
 }

@@ -148,6 +148,32 @@ TEST_F(BulkTraffic, KeysForAHotSpotArePaced) {
   EXPECT_EQ(receive_keys(peers[0]), 1U);
 }
 
+TEST_F(BulkTraffic, BurstsOfOneStallRaiseThePacingIntervalOnce) {
+  change_view([](View& view) {
+    for (std::uint32_t number = 5; number <= 500; ++number) {
+      view.members.push_back({.id = NodeId{number}});
+    }
+  });
+  constexpr std::uint64_t burst_count = 8;
+  const auto acknowledge_burst = [this](std::uint64_t sequence) {
+    get_flow_control().on_header({}, {.sender = peers[0], .flow_acknowledgement = sequence});
+  };
+  for (std::uint64_t sequence = 1; sequence <= 1 + burst_count; ++sequence) {
+    send_keys(peers[0], 1, 8);
+    ASSERT_EQ(receive_keys(peers[0]), 1U);
+    advance_time(1ms);
+    acknowledge_burst(1);
+  }
+  advance_time(1s);
+  for (std::uint64_t sequence = 2; sequence <= 1 + burst_count; ++sequence) {
+    acknowledge_burst(sequence);
+  }
+  send_keys(peers[0], 1, 8);
+  EXPECT_EQ(receive_keys(peers[0]), 0U);
+  poll_after(400ms);
+  EXPECT_EQ(receive_keys(peers[0]), 1U);
+}
+
 TEST_F(BulkTraffic, LatePeerGetsOneProbeWithBackoffForAllItsStreams) {
   change_view([](View& view) {
     for (std::uint32_t number = 5; number <= 64; ++number) {
