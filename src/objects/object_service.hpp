@@ -63,6 +63,7 @@ class ObjectService final : private RequestSender {
  private:
   void send_request(const Route& route, const ObjectRequest& request) override;
   void on_stall(const Route& route) override;
+  void extend_direct_requests();
   void on_entry_read(const Call& call, std::size_t entry_size) override;
   void on_request(const Sender& sender, ObjectRequest request);
   void on_reply(const Sender& sender, ObjectReply reply);

@@ -50,6 +50,12 @@ class LargeJob : public Scenario {
                                  });
     });
   }
+
+  Process& wait_for_record_home() {
+    const RelayBundle bundle = read_message<RelayBundle>(wait_for_second_hop(MessageType::object_request)).value();
+    return get_cluster().get_process(
+        std::ranges::find(bundle.messages, MessageType::object_request, &RelayedMessage::type)->destination);
+  }
 };
 
 TEST_P(LargeJob, KeysReachOnlyTheRowAndTheColumnOfTheirSender) {
@@ -118,6 +124,42 @@ TEST_P(LargeJob, ProposalsAndTheirRepliesTakeTwoHops) {
   wait_for_second_hop(MessageType::object_request);
   wait_for_second_hop(MessageType::object_reply);
   EXPECT_THAT(record_peers({MessageType::object_request, MessageType::object_reply}, 2s), testing::IsEmpty());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, StalledProposalsCauseNoPingsToTheirHome) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  Process& home = wait_for_record_home();
+  PeerSets earlier_peers = record_peers({MessageType::ping}, 4s);
+  wait_for_second_hop(MessageType::object_request);
+  // Without the acknowledgements of its backups, the home answers no request.
+  block_packets(
+      [&home](const Packet& packet) {
+        return packet.destination == home.get_endpoint() && packet.get_type() == MessageType::append_reply;
+      },
+      1s, true);
+  for (const auto& [sender, recipients] : record_peers({MessageType::ping}, 1s)) {
+    EXPECT_TRUE(!recipients.contains(home.get_endpoint()) || earlier_peers[sender].contains(home.get_endpoint()));
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, R4ReadBehindABrokenLinkCompletes) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 20s);
+  Process& home = wait_for_record_home();
+  ProcessList readers = get_non_voters();
+  PeerSets peers = record_peers({MessageType::ping}, 2s);
+  std::erase_if(readers, [&](const Process* process) {
+    return process == &home || peers[process->get_endpoint()].contains(home.get_endpoint());
+  });
+  Process& reader = *readers.at(0);
+  get_faults().break_link(reader, home, 15s);
+  const CallPointer call = make_call({.address = make_named_address("incumbent")}, 0, Opcode::read, {});
+  call->is_read_only = true;
+  reader.get_objects().get_access().start_call(call, false);
+  wait_until([&] { return call->is_done != 0; });
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
