@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Short rounds](short-rounds.md)
 - [Starting and ending a round in few message delays](round-latency.md)
 - [A paused node holds every round (open)](silent-node-in-rounds.md)
+- [Rounds on 500 machines: the overloaded home of a record](record-home-overload.md)
 - [The first tasks of a joiner (open)](joiner-shares.md)
 - [Large checkpoints, results and reports](large-checkpoints.md)
 - [Joins while the pending tasks are large](large-tasks.md)
