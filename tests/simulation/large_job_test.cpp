@@ -52,7 +52,8 @@ class LargeJob : public Scenario {
   }
 
   Process& wait_for_record_home() {
-    const RelayBundle bundle = read_message<RelayBundle>(wait_for_second_hop(MessageType::object_request)).value();
+    const RelayBundle bundle =
+        read_message<RelayBundle>(wait_for_second_hop(MessageType::object_request)).value();
     return get_cluster().get_process(
         std::ranges::find(bundle.messages, MessageType::object_request, &RelayedMessage::type)->destination);
   }
@@ -140,7 +141,8 @@ TEST_P(LargeJob, StalledProposalsCauseNoPingsToTheirHome) {
       },
       1s, true);
   for (const auto& [sender, recipients] : record_peers({MessageType::ping}, 1s)) {
-    EXPECT_TRUE(!recipients.contains(home.get_endpoint()) || earlier_peers[sender].contains(home.get_endpoint()));
+    EXPECT_TRUE(!recipients.contains(home.get_endpoint()) ||
+                earlier_peers[sender].contains(home.get_endpoint()));
   }
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
