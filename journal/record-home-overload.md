@@ -24,6 +24,9 @@ lifeline-simulator study --nodes 333 --workers 4 --cores 1 --rounds 8 --tasks 10
 
 With 30 rounds, three seeds take 319 to 322 ms for each. The logs of the real run have no pacing intervals, so that cause of its 13 s is inferred.
 
+**Only above 64 members.** Below that the interval stays under 2.6 s, and the rule's effect on closures over slow links is unmeasured. Applied to all jobs, it changed one scenario, the expected failure
+`HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard`: no shard was lost, but three leavers were killed at their deadline.
+
 **Cost.** In a job of over 64 members, a silent replica of a record is no longer replaced before its eviction, unless a task waits for its shard.
 
 **Wrong guess.** The home's 1,000 rejections suggested a node with an old view. They are probably the requests that it held when a view moved its shard.

@@ -322,8 +322,11 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost) {
   delivery_time_ +=
       std::min(now - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
   // Only a burst that was sent after the interval's latest change shows its effect. The bursts that one stall
-  // of the peer has delayed would otherwise each double it.
-  if (link.pacing_interval == Duration{} || burst.send_time >= link.pacing_end_time - link.pacing_interval) {
+  // of the peer has delayed would otherwise each double it, up to a limit that grows with the members. A
+  // small job has a low limit, and the rule is unmeasured on its slow links
+  // (journal/record-home-overload.md).
+  if (!context_.uses_group_commit() || link.pacing_interval == Duration{} ||
+      burst.send_time >= link.pacing_end_time - link.pacing_interval) {
     link.pacing_interval =
         window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
     link.pacing_end_time = now + link.pacing_interval;
