@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A loaded link is judged by the job's own traffic](link-speed-from-traffic.md)
 - [Losing the founder, and load on the file server](founder-loss.md)
 - [Rules that seem to exist only to avoid a restart](rules-that-avoid-a-restart.md)
+- [States in place of flags in the membership layer](membership-states.md)
 
 ## Replication and placement
 
