@@ -81,7 +81,7 @@ def make_runs(machine_count: int, worker_count: int, work_factor: float) -> list
         relocation,
         make_run("trillion-tasks", 45_000 // machine_count, large_tree, full_count, "6s crash 2 oldest\n"),
         make_run("closure", 90, closure, churn_count, make_churn(10)),
-        make_run("table", 45, table, churn_count, make_churn(5)),
+        make_run("table", 90, table, churn_count, make_churn(5)),
         make_run("rounds", 50, f"{rounds} {TASK_DURATION}", churn_count, make_churn(5)),
         make_run("flow-shop", 30, flow_shop, churn_count, make_churn(2)),
         outages,
