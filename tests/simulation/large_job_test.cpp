@@ -241,10 +241,11 @@ TEST_P(LargeJob, ObjectPoolWaitsForOneMemberForEachShard) {
   get_settings().workload.uses_objects = true;
   get_settings().job.initial_node_count = 1000;
   get_settings().job.object_shard_count = node_count;
-  get_settings().network.minimum_delay = 20ms;  // The founder's tasks call objects long before a join.
-  start_run(node_count, 12s);
-  wait_until([this] { return !make_routing_table(get_view(), node_count).routes.empty(); });
-  EXPECT_THAT(get_view().members, testing::SizeIs(node_count));
+  const auto has_pool = [this] { return !make_routing_table(get_view(), node_count).routes.empty(); };
+  start_run(node_count - 1, 12s);
+  EXPECT_FALSE(has_pool());
+  get_cluster().start_process();
+  wait_until(has_pool, 200ms);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
