@@ -24,3 +24,20 @@ At a load average of about 80, single runs with pages and the full tables reache
 took 1,672 and 784 MB for each CPU-second, so it alone would still limit a copy to 54% and 25%. The goals are 80% and 60%.
 
 The share of the link is not measured on an idle host. The sender still encodes the pieces on its network thread.
+
+## A profile
+
+One run each under `perf`, at a load average near 60. A joiner received 643 MB of entries of 4,000 bytes at 801 MB/s, which is 26% of the link, and 136 MB of small ones at 8%.
+
+**The measure cannot reach its goals with these tables.** It takes the best half second, in which the link carries 1,560 MB. So 643 MB allow 41%, and 136 MB allow 9%: the small entries had nearly all arrived after a quarter of a second.
+
+| CPU time for the 643 MB | Seconds | Largest parts |
+|---|---|---|
+| The joiner's network thread | 0.59 | `memmove` 0.10, wake-ups and switches 0.11, decryption 0.05, page faults 0.05 |
+| Its other threads | 1.73 | Page faults and their lock 0.27, wake-ups and switches 0.26, decryption 0.13, `store_object` 0.08 |
+| The four senders' network threads | 1.50 | `memmove` 0.36, encryption 0.18, `malloc` 0.08 |
+
+The link carries those bytes in 0.21 s, so it needs 11 cores at the joiner, and a network thread three times as fast. No function has more than a quarter of any row.
+
+**Tried: fewer page faults.** Three alternating runs each gave 325 to 519 MB/s by default, 401 to 442 with `glibc.malloc.hugetlb=1`, and 381 to 522 with a `top_pad` of 16 MiB. The ranges overlap, so nothing was changed.
+The next steps are a table of several gigabytes on an idle host, and pieces that refer to long states instead of copying them on the sender's network thread.

@@ -58,3 +58,15 @@ In the last two rows all nodes together got two to seven cores, at a load averag
 and a relayed call has four instead of two. So the relay can lose where latency is the limit and packets are not.
 
 **Wrong guess: the run had collapsed.** It needed about 47 s.
+
+## Costs and faults
+
+With paging from the break-even point, 32 workers that read a cold table of 4 × 10^6 entries reach 0.939 and 0.943, and 0.958 with Zipf keys. They had reached 0.93 to 0.95, and 0.97. All are single runs on a loaded host.
+
+70 real nodes ended exactly in 20 s with 10 joins, 10 leaves of at most 0.7 s, and a crash. With 80 nodes, churn every 3 s and about two cores for all of them, 42 leavers missed their notice, and the job lost a shard three times.
+The old code was not run in that setting. In the simulator, where each node has a core, 80 nodes with churn every second filled 1.5 × 10^6 keys in 2.1 s, and leaves took up to 0.2 s.
+
+## The start of a pool
+
+A closure on 500 one-core machines created its key partitions at 1.4 s, with two members: the first remote node had joined 0.9 s after the second member, and any pause of 0.6 s counted as the end of the start.
+Eight partitions then split on the first machine, whose working node sent 3,700 pieces of copies, and still backed 78 partitions after 28 s. A pause now counts only once half of the initial nodes have joined. The limit of 5 s stays.
