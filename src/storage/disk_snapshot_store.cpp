@@ -42,10 +42,9 @@ std::optional<std::string> capture_error(const Operation& operation) {
 class DiskSnapshotStore::Writer {
  public:
   Writer(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint)
-      : directory_(&directory),
-        files_(directory),
+      : directory_(directory.bind_to_run_nonce(run_number)),
+        files_(directory_),
         run_number_(run_number),
-        run_nonce_(directory.read_run_nonce(run_number)),
         problem_fingerprint_(std::move(problem_fingerprint)) {}
 
   void write_section(const ShardHeader& header, NodeId writer, const std::vector<SharedBytes>& pieces) {
@@ -91,7 +90,7 @@ class DiskSnapshotStore::Writer {
 
   void write_manifest(const SnapshotManifest& manifest) {
     const std::optional<std::string> error = capture_error([&] {
-      check_run_is_own();
+      directory_.check_run_is_own();
       if (!has_synced_run_) {
         files_.sync_run(run_number_, problem_fingerprint_);
         has_synced_run_ = true;
@@ -121,19 +120,10 @@ class DiskSnapshotStore::Writer {
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
 
  private:
-  /// The job directory may have been deleted or moved, and its path given to a new job (R71).
-  void check_run_is_own() const {
-    const std::vector<std::uint64_t> nonces = directory_->list_run_nonces(run_number_);
-    if (!nonces.empty() && std::ranges::count(nonces, run_nonce_) == 0) {
-      throw std::runtime_error(
-          fmt::format("{} now belongs to another job", directory_->get_run_path(run_number_).string()));
-    }
-  }
-
   void prepare_file(const std::filesystem::path& snapshot_path, const ShardHeader& header) {
     if (!file_) {
-      directory_->check_run_is_unmixed(run_number_);  // The file may be that of the other job.
-      check_run_is_own();
+      directory_.check_run_is_unmixed(run_number_);  // The file may be that of the other job.
+      directory_.check_run_is_own();
     }
     const std::uint64_t required_space = size_ == 0 ? required_space_.load() : 0;
     if ((header.shard == root_shard || required_space > 0) &&
@@ -151,11 +141,11 @@ class DiskSnapshotStore::Writer {
 
   void check_free_space(std::uint64_t required_space) const {
     // A file system that reports no sizes has a capacity of 0.
-    if (const std::filesystem::space_info space = std::filesystem::space(directory_->get_path());
+    if (const std::filesystem::space_info space = std::filesystem::space(directory_.get_path());
         space.capacity > 0 && space.available < required_space) {
       throw std::runtime_error(fmt::format("it may need {}B, and {} has {}B of free space",
                                            format_quantity(static_cast<double>(required_space)),
-                                           directory_->get_path().string(),
+                                           directory_.get_path().string(),
                                            format_quantity(static_cast<double>(space.available))));
     }
   }
@@ -221,10 +211,9 @@ class DiskSnapshotStore::Writer {
     send_notification();
   }
 
-  const JobDirectory* directory_;
+  JobDirectory directory_;
   RecoveryFiles files_;
   std::uint32_t run_number_;
-  std::uint64_t run_nonce_;
   std::string problem_fingerprint_;
   std::atomic<std::size_t> queued_section_count_ = 0;
   std::atomic<std::uint64_t> progress_count_ = 0;

@@ -251,6 +251,20 @@ JobDirectory JobDirectory::restrict_to_run(std::uint32_t run_number) const {
   return directory;
 }
 
+JobDirectory JobDirectory::bind_to_run_nonce(std::uint32_t run_number) const {
+  JobDirectory directory = *this;
+  directory.bound_run_ = BoundRun{.number = run_number, .nonce = read_run_nonce(run_number)};
+  return directory;
+}
+
+void JobDirectory::check_run_is_own() const {
+  if (bound_run_ && !has_shared_file(get_nonce_path(bound_run_->number, bound_run_->nonce)) &&
+      !list_run_nonces(bound_run_->number).empty()) {
+    throw std::runtime_error(
+        fmt::format("{} now belongs to another job", get_run_path(bound_run_->number).string()));
+  }
+}
+
 void JobDirectory::check_run_is_latest(std::uint32_t run_number) const {
   // The next run's directory may have been deleted, once job.json names a later one.
   const std::uint32_t latest_run_number =
@@ -271,6 +285,7 @@ void JobDirectory::check_run_is_unmixed(std::uint32_t run_number) const {
 }
 
 void JobDirectory::check_fence() const {
+  check_run_is_own();
   if (writer_run_number_) {
     check_run_is_latest(*writer_run_number_);
   }

@@ -95,6 +95,14 @@ class JobDirectory {
   /// throw SupersededError if a later run exists, and take no effect once that run has been claimed (R65).
   [[nodiscard]] JobDirectory restrict_to_run(std::uint32_t run_number) const;
 
+  /// Returns this directory for a member of `run_number`, whose nonce it records for check_run_is_own. That
+  /// check becomes part of the fence of each write of job.json.
+  [[nodiscard]] JobDirectory bind_to_run_nonce(std::uint32_t run_number) const;
+
+  /// R71: throws std::runtime_error if the directory was deleted or moved after bind_to_run_nonce, and a new
+  /// job has its path. Does nothing without bind_to_run_nonce.
+  void check_run_is_own() const;
+
   /// Throws SupersededError if a run follows `run_number`.
   void check_run_is_latest(std::uint32_t run_number) const;
 
@@ -199,6 +207,11 @@ class JobDirectory {
   void keep_damaged_result(std::uint32_t run_number) const;
 
  private:
+  struct BoundRun {
+    std::uint32_t number = 0;
+    std::uint64_t nonce = 0;
+  };
+
   [[nodiscard]] DirectoryState read_files_once() const;
   void sync_own_name() const;
   void check_fence() const;
@@ -215,6 +228,7 @@ class JobDirectory {
   std::filesystem::path path_;
   bool is_temporary_;
   std::optional<std::uint32_t> writer_run_number_;
+  std::optional<BoundRun> bound_run_;
 };
 
 /// Returns the problem of the job in `directory`, if there is one. Throws std::runtime_error if its file is

@@ -104,7 +104,8 @@ void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotMan
                                      const std::string& problem_fingerprint) const {
   directory_->check_run_is_unmixed(run_number);
   sync_path(directory_->get_run_path(run_number));  // The name of the snapshot's directory.
-  write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
+  write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint,
+                      [this] { directory_->check_run_is_own(); });
   catalog_.add_snapshot({run_number, manifest.id});
   directory_->check_run_is_latest(run_number);
 }
@@ -115,6 +116,7 @@ std::uint32_t RecoveryFiles::delete_covered_logs(std::uint32_t run_number,
   if (!description || description->run_number != run_number || description->snapshots.empty()) {
     return first_run_number;
   }
+  directory_->check_run_is_own();
   const SnapshotName oldest_snapshot = description->snapshots.back();
   for (std::uint32_t run = first_run_number; run <= oldest_snapshot.run_number; ++run) {
     const fs::path run_path = directory_->get_run_path(run);

@@ -219,6 +219,7 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
   }
   for (const SnapshotName displaced : std::ranges::subrange(first_displaced, snapshots.end())) {
     if (displaced.run_number == snapshot.run_number) {
+      directory_->check_run_is_own();
       discard_files(get_snapshot_path(displaced) / manifest_name);
     } else {
       delete_snapshots({displaced});
@@ -236,6 +237,7 @@ void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
 
 void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshots) const {
   for (const SnapshotName snapshot : snapshots) {
+    directory_->check_run_is_own();
     // The manifest goes first, so that an interrupted deletion does not look like a damaged snapshot.
     discard_files(get_snapshot_path(snapshot) / manifest_name);
     discard_files(get_snapshot_path(snapshot));

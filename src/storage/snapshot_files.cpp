@@ -94,7 +94,7 @@ fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {
 }
 
 void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& manifest,
-                         const std::string& problem_fingerprint) {
+                         const std::string& problem_fingerprint, const std::function<void()>& check_fence) {
   // A member whose job directory is a clone reports shards that are not here.
   std::vector<std::uint64_t> writers = list_numbered_entries(snapshot_path, node_file_prefix);
   std::ranges::sort(writers);
@@ -107,11 +107,16 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
       }
     }
   }
+  check_fence();
   link_base_files(snapshot_path, manifest);
   sync_path(snapshot_path);
   const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
                                    encode(served_key_version.load())};
-  replace_file(snapshot_path / manifest_name, encode_record_file(records), {.is_durable = true});
+  // If the job directory is replaced after the check, the rename finds no source and has no effect.
+  const TemporaryFile file(snapshot_path / manifest_name);
+  file.write_contents(encode_record_file(records), {.is_durable = true});
+  check_fence();
+  file.rename_to(snapshot_path / manifest_name);
   sync_path(snapshot_path);
 }
 

@@ -21,9 +21,9 @@ std::filesystem::path get_snapshot_path(const std::filesystem::path& run_path, S
 std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_path, NodeId writer);
 
 /// Makes the snapshot of the job that this process serves durable, except for the name of its directory.
-/// Throws std::runtime_error if a file is missing.
+/// Throws std::runtime_error if a file is missing. `check_fence` throws if `snapshot_path` must not change.
 void write_manifest_file(const std::filesystem::path& snapshot_path, const SnapshotManifest& manifest,
-                         const std::string& problem_fingerprint);
+                         const std::string& problem_fingerprint, const std::function<void()>& check_fence);
 
 /// Reads a snapshot of any known format version, and returns its contents in the current one. Every function
 /// throws DecodeError, with the file's name, if the snapshot is damaged, and std::system_error if a read

@@ -93,5 +93,78 @@ TEST(WriteFence, R132UnclaimedRunNumberDoesNotPassTheFence) {
   }
 }
 
+/// Creates a job whose run 1 has the snapshots 1 to 3, with `job_name` as the contents of each manifest.
+/// Returns the paths of job.json and of the manifests.
+std::vector<std::filesystem::path> create_job(const JobDirectory& directory, const std::string& job_name) {
+  directory.create_directory();
+  directory.record_job({.fingerprints = {.program = job_name}, .run_number = 1}, "problem");
+  EXPECT_TRUE(directory.claim_run(1));
+  static_cast<void>(directory.create_run_nonce(1));
+  std::vector<std::filesystem::path> paths{directory.get_description_path()};
+  for (const std::uint32_t id : {1, 2, 3}) {
+    const std::filesystem::path path = SnapshotCatalog(directory).get_snapshot_path({1, SnapshotId{id}});
+    create_directory_exclusively(path);
+    replace_file(paths.emplace_back(path / "manifest"), job_name);
+  }
+  return paths;
+}
+
+struct ReusedPathDamage {
+  unsigned replaced_file_count = 0;
+  unsigned deleted_file_count = 0;
+};
+
+/// Publishes a snapshot once for each of its file system calls, and gives the path of the job directory to
+/// another job just before that call. Returns the sum of the changes to the files of the other job.
+ReusedPathDamage publish_into_reused_path(bool is_bound) {
+  ReusedPathDamage damage;
+  for (unsigned call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
+    const TemporaryDirectory root("lifeline-test-");
+    const JobDirectory directory(root.get_path() / "job");
+    const std::vector<std::filesystem::path> paths = create_job(directory, "old");
+    const JobDirectory next_directory(root.get_path() / "next");
+    std::vector<std::string> expected_contents;
+    for (const std::filesystem::path& path : create_job(next_directory, "next")) {
+      expected_contents.push_back(read_file(path));
+    }
+    const JobDirectory writer = is_bound ? directory.bind_to_run_nonce(1) : directory;
+    const auto publish_snapshot = [&] {
+      try {
+        RecoveryFiles(writer).publish_snapshot(1, {.id = SnapshotId{3}}, "problem");
+      } catch (const std::runtime_error&) {
+        EXPECT_GT(call_count, call_index);
+      }
+    };
+    const auto reuse_path = [&] {
+      if (call_count++ == call_index) {
+        std::filesystem::rename(directory.get_path(), root.get_path() / "moved");
+        std::filesystem::rename(next_directory.get_path(), directory.get_path());
+      }
+    };
+    call_count = 0;
+    run_interleaved({{.run = publish_snapshot}}, {.on_call = reuse_path});
+    for (std::size_t index = 0; index < paths.size() && call_index < call_count; ++index) {
+      const std::optional<std::string> contents = read_file_if_present(paths[index]);
+      damage.deleted_file_count += contents ? 0 : 1;
+      damage.replaced_file_count += contents && *contents != expected_contents[index] ? 1 : 0;
+    }
+    call_count += call_index < call_count ? 1 : 0;  // An error may have ended this attempt early.
+  }
+  return damage;
+}
+
+TEST(WriteFence, R71PausedSnapshotWriterReplacesNoFileOfTheNextJobAtItsPath) {
+  const ReusedPathDamage damage = publish_into_reused_path(true);
+  EXPECT_EQ(damage.replaced_file_count, 0U);
+  // A check and the unlink() that follows it are not atomic.
+  EXPECT_LE(damage.deleted_file_count, 1U);
+}
+
+TEST(WriteFence, CheckDetectsWritesToAReusedPath) {
+  const ReusedPathDamage damage = publish_into_reused_path(false);
+  EXPECT_GT(damage.replaced_file_count, 0U);
+  EXPECT_GT(damage.deleted_file_count, 1U);
+}
+
 }  // namespace
 }  // namespace lifeline::detail
