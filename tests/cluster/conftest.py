@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import tempfile
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -47,6 +48,13 @@ def create_cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
         raise AssertionError(f"{error}\n{cluster.format_diagnostics()}") from None
     finally:
         cluster.kill_processes()
+
+
+@pytest.fixture(name="reserved_address")
+def reserve_address() -> Iterator[str]:
+    """Return an address at which nodes can listen in turn. Its port is reserved on another interface."""
+    with socket.create_server(("127.0.0.1", 0)) as port_reservation:
+        yield f"127.0.0.2:{port_reservation.getsockname()[1]}"
 
 
 @pytest.fixture(name="search")

@@ -147,9 +147,9 @@ def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search, 
         pytest.fail(f"healthy nodes were evicted: {healthy_nodes}")
 
 
-def test_new_process_at_the_address_of_a_crashed_one_gets_a_new_id(cluster, search):
+def test_new_process_at_the_address_of_a_crashed_one_gets_a_new_id(cluster, search, reserved_address):
     """The others are paused during the replacement, so they still address the old process afterwards."""
-    victim = cluster.start_node(*search.get_arguments(), "--listen", "127.0.0.4:0", "--lease-ms", 10000)
+    victim = cluster.start_node(*search.get_arguments(), "--listen", reserved_address, "--lease-ms", 10000)
     other_nodes = cluster.start_busy_nodes(4)
     cluster.wait_for_stable_members([victim, *other_nodes])
     cluster.signal_nodes(other_nodes, signal.SIGSTOP)

@@ -149,15 +149,14 @@ def test_next_start_recovers_from_the_files_of_a_killed_run(cluster, damage):
     assert_resumed_result(cluster, cluster.start_nodes(4, *([] if damage == "stale" else arguments)))
 
 
-def test_restart_at_the_same_port_recovers(cluster):
-    [node] = cluster.start_busy_nodes(1, "--listen", "127.0.0.1:0", *SMALL_TREE.get_timed_arguments(3, 2))
+def test_restart_at_the_same_port_recovers(cluster, reserved_address):
+    [node] = cluster.start_busy_nodes(1, "--listen", reserved_address, *SMALL_TREE.get_timed_arguments(3, 2))
     kill_job(cluster, [node])
-    address = node.wait_for_event("listening")["detail"]
-    assert_resumed_result(cluster, [cluster.start_node("--listen", address)])
+    assert_resumed_result(cluster, [cluster.start_node("--listen", node.get_address())])
 
 
-def test_joiner_restarts_a_run_whose_port_another_job_takes(cluster):
-    [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
+def test_joiner_restarts_a_run_whose_port_another_job_takes(cluster, reserved_address):
+    [founder] = cluster.start_busy_nodes(1, "--listen", reserved_address, *LONG_JOB)
     cluster.signal_nodes([founder], signal.SIGSTOP)
     joiner = cluster.start_node()
     joiner.wait_for_event("listening")

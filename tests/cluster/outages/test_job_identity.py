@@ -99,9 +99,11 @@ def wait_for_connection(process, node):
 
 
 @pytest.mark.parametrize("successor", ["other_problem", "same_problem", "copy"])
-def test_tools_and_clients_of_a_dead_job_leave_its_successor_alone(cluster, start_client, successor):
+def test_tools_and_clients_of_a_dead_job_leave_its_successor_alone(
+    cluster, start_client, reserved_address, successor
+):
     job = Job(cluster, "a")
-    node = job.start_node()
+    node = job.start_node(reserved_address)
     seed_options = [*job.get_seed_options(node), "--timeout-s", 10]
     clients = [job.start_client(start_client, 1), start_client(*seed_options)]
     assert clients[1].run_operation("read", "x") == 1
@@ -128,9 +130,11 @@ def test_tools_and_clients_of_a_dead_job_leave_its_successor_alone(cluster, star
     next_job.assert_unchanged(next_node, next_client, -1)
 
 
-def test_clients_stay_with_a_job_whose_departed_address_another_job_takes(cluster, start_client):
+def test_clients_stay_with_a_job_whose_departed_address_another_job_takes(
+    cluster, start_client, reserved_address
+):
     job = Job(cluster, "a")
-    nodes = [job.start_node() for _ in range(2)]
+    nodes = [job.start_node(), job.start_node(reserved_address)]
     clients = [job.start_client(start_client, 0), start_client(*job.get_seed_options(nodes[1]))]
     assert clients[1].run_operation("read", "x") == 0
     waiter = job.start_tool("wait")
@@ -149,9 +153,11 @@ def test_clients_stay_with_a_job_whose_departed_address_another_job_takes(cluste
 
 
 @pytest.mark.parametrize("problem_name", ["a", "b"])
-def test_seed_node_that_outlives_its_job_does_not_join_the_next(cluster, start_client, problem_name):
+def test_seed_node_that_outlives_its_job_does_not_join_the_next(
+    cluster, start_client, reserved_address, problem_name
+):
     job = Job(cluster, "a")
-    founder = job.start_node()
+    founder = job.start_node(reserved_address)
     seed_node = job.start_seed_node(founder)
     kill_node(founder)
     next_job = Job(cluster, "b", problem_name)

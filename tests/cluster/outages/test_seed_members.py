@@ -1,7 +1,6 @@
 """Members with --seed save their shards and their client log through a member with the job directory."""
 
 import signal
-import socket
 import time
 
 import pytest
@@ -11,10 +10,9 @@ from state_search import StateSearch
 
 
 @pytest.fixture(name="seed_address")
-def reserve_seed_address():
-    """Return the address of each node with the job directory. Its port is reserved on another interface."""
-    with socket.create_server(("127.0.0.1", 0)) as port_reservation:
-        yield f"127.0.0.2:{port_reservation.getsockname()[1]}"
+def get_seed_address(reserved_address):
+    """Return the address of each node with the job directory."""
+    return reserved_address
 
 
 def start_seed_members(cluster, seed_address, node_count, *arguments):
