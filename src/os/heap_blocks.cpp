@@ -51,7 +51,12 @@ bool is_allocated(std::uintptr_t address, std::size_t chunk_size) {
 }  // namespace
 
 bool has_sanitizer() {
-  return ::dlsym(RTLD_DEFAULT, "__sanitizer_set_report_path") != nullptr;
+  const bool has_symbol = ::dlsym(RTLD_DEFAULT, "__sanitizer_set_report_path") != nullptr;
+  // The call that returns null frees the message of a failed lookup. Otherwise record_initial_memory would
+  // take its blocks for the program's, although the next lookup frees them and the runtime reuses them.
+  while (::dlerror() != nullptr) {  // NOLINT(concurrency-mt-unsafe): the message is thread-local in glibc.
+  }
+  return has_symbol;
 }
 
 std::uintptr_t load_word(std::uintptr_t address) {
