@@ -11,6 +11,9 @@ using Kind = HistoryEntry::Kind;
 constexpr std::size_t max_call_count = 4000;  ///< In one run.
 constexpr Duration max_client_wait = 30s;
 
+/// From the end of the pause after a snapshot to the first disk operation of the next one.
+constexpr Duration max_snapshot_start_delay = 10s;
+
 /// Within one wait of a client. Its session, the batches before its own, a `bind` and a split can each need
 /// the running snapshot and the next.
 constexpr std::ptrdiff_t max_snapshot_count = 12;
@@ -200,8 +203,10 @@ void ObjectChecker::check_client_progress() {
   if (count_recent(start_times_) <= max_snapshot_count &&
       count_recent(final_start_times_) <= max_final_snapshot_count) {
     disk_wait_time_ = std::min(directory.get_busy_end_time(), cluster_->get_time());
+    snapshot_start_deadline_ = pause_end_time_ + max_snapshot_start_delay;
   }
-  check_property(cluster_->get_time() - max_client_wait < std::max(start_time, disk_wait_time_),
+  check_property(cluster_->get_time() - max_client_wait < std::max(start_time, disk_wait_time_) ||
+                     cluster_->get_time() < snapshot_start_deadline_,
                  "client liveness", "an operation from {:.6f} s is unanswered",
                  to_seconds(client_calls_.front().first));
 }
@@ -211,6 +216,11 @@ void ObjectChecker::on_view(const View& view) {
     final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
   }
   start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
+  if (view.recovery.settled_snapshot > settled_snapshot_) {
+    settled_snapshot_ = view.recovery.settled_snapshot;
+    const Duration duration = cluster_->get_time() - start_times_.lower_bound(settled_snapshot_)->second;
+    pause_end_time_ = cluster_->get_time() + duration;
+  }
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);
   }

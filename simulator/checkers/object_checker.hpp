@@ -68,6 +68,9 @@ class ObjectChecker final : public Observer {
   std::map<SnapshotId, Time> start_times_;
   std::map<SnapshotId, Time> final_start_times_;
   Time disk_wait_time_{};  ///< The latest time at which the disk explained the wait of a client.
+  SnapshotId settled_snapshot_{};
+  Time pause_end_time_{};  ///< Snapshots run for at most half of the time, so a pause follows each.
+  Time snapshot_start_deadline_{};
 };
 
 }  // namespace lifeline::detail::simulator

@@ -123,6 +123,23 @@ TEST_P(ClientWaits, SnapshotsForWaitingClientsRunForAtMostHalfOfTheTime) {
   EXPECT_LT(busy_count, 1100);
 }
 
+TEST_P(ClientWaits, PauseOfOver30SecondsBetweenSlowSnapshotsPassesTheChecker) {
+  get_settings().workload.uses_objects = true;
+  get_settings().workload.task_duration = 1s;
+  start_run(3, 600s);
+  get_disk().bytes_per_second = 100;
+  get_objects().start_traffic(30ms);
+  const auto has_running_snapshot = [&] { return get_view().recovery.has_running_snapshot(); };
+  Duration longest_pause{};
+  for (int count = 0; count < 4; ++count) {
+    const Time start_time = get_cluster().get_time();
+    wait_until(has_running_snapshot, 200s);
+    longest_pause = std::max(longest_pause, get_cluster().get_time() - start_time);
+    wait_until(std::not_fn(has_running_snapshot), 200s);
+  }
+  EXPECT_GT(longest_pause, 40s);
+}
+
 TEST_P(ClientWaits, LongLogStartsASnapshot) {
   get_settings().job.snapshot_interval = 3600s;
   start_run(1, 600s);

@@ -224,6 +224,27 @@ TEST_P(Mutations, LaterVerdictAfterAnAdmissionInABackoffIsCaught) {
   expect_false_straggler(process);
 }
 
+TEST_P(Mutations, UnansweredClientAfterThePauseOfASlowSnapshotIsCaught) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.snapshot_interval = 3600s;
+  start_run(3, 600s);
+  get_objects().start_traffic(100ms);
+  get_cluster().run_for(1s);
+  wait_until([&] { return !get_view().recovery.has_running_snapshot(); });
+  get_directory().get_conditions().bytes_per_second = 100;
+  const Time start_time = get_cluster().get_time();
+  get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
+  wait_until([&] { return get_view().recovery.has_running_snapshot(); });
+  wait_until([&] { return !get_view().recovery.has_running_snapshot(); }, 200s);
+  const Duration duration = get_cluster().get_time() - start_time;
+  ASSERT_GT(duration, 20s);
+  get_directory().get_conditions() = {};
+  get_cluster().get_network().add_interceptor(
+      [](Packet& packet) { packet.is_dropped = packet.get_type() == MessageType::object_reply; });
+  EXPECT_THAT([&] { get_cluster().run_for(duration + 11s); },
+              testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));
+}
+
 TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
   get_settings().workload.uses_objects = true;
   start_run(3, 200s);
