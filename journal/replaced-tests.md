@@ -290,3 +290,6 @@ such placements too. It now chooses a leaver that has most nodes as neighbors, w
 
 Two tests became expected failures after that review, with unchanged limits. `test_proposals_to_many_records_evict_no_node` was one in release 0.3.0, and had passed only by a longer timeout: it takes 13 s of its 20 s, and
 more under load. An eviction still fails it. `test_joiner_behind_a_slow_link_leaves[1]` failed in two of four runs since shards are copied as pages, which is a suspect and not a traced cause.
+
+The checker `client liveness` [now allows the pause](bugs/checker-blames-pause-between-snapshots.md) after a snapshot of over 20 s. That is looser by design, and a new mutation tests its deadline.
+The NFS scenario `memory.check_throttling_limit` became an expected failure with unchanged limits. It failed on both NFS versions at d69609d1, where four nodes had run the task within the 45 s on version 3. With 150 s, one job failed by name, and in the other the task stalled all five nodes.

@@ -108,6 +108,15 @@ TEST_P(TableSeeds, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, TableSeeds, testing::Range<std::uint64_t>(0, 4));
 
+TEST(SuddenSlowdown, EvictsNoSenderOfLargeTasks) {
+  if (is_sanitized()) {
+    GTEST_SKIP() << "The seed sends 2 GB";
+  }
+  constexpr std::uint64_t seed = 46017194;
+  expect_only_known_failures(sweep_block(seed - 1, 1, {.has_large_results = true}),
+                             {{seed, {"false eviction", "a burst of tasks delays its sender's pongs"}}});
+}
+
 /// The parameter is the first of consecutive seeds. They run until one promotes a learner while commits are
 /// held back for it, because a change to the protocol changes which seeds do.
 using LargeResults = testing::TestWithParam<std::uint64_t>;
