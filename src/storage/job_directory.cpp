@@ -258,8 +258,13 @@ JobDirectory JobDirectory::bind_to_run_nonce(std::uint32_t run_number) const {
 }
 
 void JobDirectory::check_run_is_own() const {
-  if (bound_run_ && !has_shared_file(get_nonce_path(bound_run_->number, bound_run_->nonce)) &&
-      !list_run_nonces(bound_run_->number).empty()) {
+  if (!bound_run_ || has_shared_file(get_nonce_path(bound_run_->number, bound_run_->nonce))) {
+    return;
+  }
+  // The new job has either its own run with this number, or only earlier runs.
+  const std::uint32_t latest_run_number = read_unchecked_state().run_number;
+  if (!list_run_nonces(bound_run_->number).empty() ||
+      (bound_run_->nonce != 0 && latest_run_number > 0 && latest_run_number < bound_run_->number)) {
     throw std::runtime_error(
         fmt::format("{} now belongs to another job", get_run_path(bound_run_->number).string()));
   }

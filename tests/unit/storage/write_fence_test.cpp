@@ -160,6 +160,21 @@ TEST(WriteFence, R71PausedSnapshotWriterReplacesNoFileOfTheNextJobAtItsPath) {
   EXPECT_LE(damage.deleted_file_count, 1U);
 }
 
+TEST(WriteFence, R71WriterOfALaterRunReplacesNoFileOfTheNextJobAtItsPath) {
+  const TemporaryDirectory root("lifeline-test-");
+  const JobDirectory directory(root.get_path() / "job");
+  create_job(directory, "old");
+  ASSERT_TRUE(directory.claim_run(2));
+  static_cast<void>(directory.create_run_nonce(2));
+  const JobDirectory writer = directory.bind_to_run_nonce(2).restrict_to_run(2);
+  const JobDescription description = directory.read_description().value();
+  writer.write_description(description);
+  std::filesystem::rename(directory.get_path(), root.get_path() / "moved");
+  create_job(directory, "next");
+  EXPECT_THROW(writer.write_description(description), std::runtime_error);
+  EXPECT_EQ(directory.read_description().value().fingerprints.program, "next");
+}
+
 TEST(WriteFence, CheckDetectsWritesToAReusedPath) {
   const ReusedPathDamage damage = publish_into_reused_path(false);
   EXPECT_GT(damage.replaced_file_count, 0U);
