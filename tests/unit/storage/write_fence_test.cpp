@@ -1,6 +1,9 @@
 // R65 under every interleaving of a founder with its successor, at the calls that call_scheduler.cpp wraps.
 #include <gtest/gtest.h>
 
+#include <future>
+
+#include "../known_issue.hpp"
 #include "call_scheduler.hpp"
 #include "os/files.hpp"
 #include "storage/recovery_files.hpp"
@@ -179,6 +182,34 @@ TEST(WriteFence, CheckDetectsWritesToAReusedPath) {
   const ReusedPathDamage damage = publish_into_reused_path(false);
   EXPECT_GT(damage.replaced_file_count, 0U);
   EXPECT_GT(damage.deleted_file_count, 1U);
+}
+
+TEST(WriteFence, DeletionOfFailedSnapshotsKeepsOneThatIsPublishedMeanwhile) {
+  constexpr SnapshotName late_snapshot{1, SnapshotId{3}};
+  bool lacks_listed_snapshot = false;
+  for (unsigned call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
+    const TemporaryDirectory root("lifeline-test-");
+    const JobDirectory directory(root.get_path() / "job");
+    const std::filesystem::path manifest_path = create_job(directory, "job").back();
+    std::filesystem::remove(manifest_path);
+    const auto delete_snapshots = [&] {
+      SnapshotCatalog(directory).delete_failed_snapshots({1, SnapshotId{4}});
+    };
+    const auto publish_snapshot = [&] {
+      if (call_count++ == call_index && std::filesystem::exists(manifest_path.parent_path())) {
+        // The calls of another thread are not scheduled.
+        std::async(std::launch::async, [&] {
+          RecoveryFiles(directory).publish_snapshot(1, {.id = late_snapshot.id}, "problem");
+        }).get();
+      }
+    };
+    call_count = 0;
+    run_interleaved({{.run = delete_snapshots}}, {.on_call = publish_snapshot});
+    lacks_listed_snapshot |=
+        std::ranges::count(directory.read_description().value().snapshots, late_snapshot) > 0 &&
+        !std::filesystem::exists(manifest_path);
+  }
+  expect_known_issue(lacks_listed_snapshot, "job.json lists a snapshot that another member has deleted");
 }
 
 }  // namespace
