@@ -155,6 +155,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [What the peers of the benchmark are](benchmarks.md)
 - [Runs on many machines](many-machines.md)
 - [A closure on 200 machines](closure-on-200-machines.md)
+- [Measurements up to release 0.4.0](measurements.md)
+- [Every kind of search on 1,000 machines](thousand-machines.md)
 
 ## The project
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what docs/performance.md states about the job directory. Needs the test programs, and strace."""
+"""Measures the costs of the job directory (journal/measurements.md). Needs the test programs, and strace."""
 
 import argparse
 import contextlib
