@@ -40,4 +40,4 @@ A second node behind 10 Mbit/s took 9 to 66 s to leave, and in one of ten runs o
 with a single sender, flow control holds the queue near its target of 40 ms. Each early echo ended the streak, and a verdict needs six samples in a row.
 
 In a job of two nodes, a link now stays saturated for 3 s after a late echo, while its traffic stays within an eighth. Eight runs of the whole test took 9 to 15 s.
-Larger jobs keep the strict rule. Their test has not failed, and on a loaded host a steady load with two late echoes could make a healthy node a straggler. The verdict on a pair also needs mostly idle workers.
+Larger jobs keep the strict rule, although a fifth node stayed for over a minute in about one of twelve runs at a load average of 100, with echoes that also swept across the limit of 50 ms. On a loaded host a steady load with two late echoes could make a healthy node a straggler. The verdict on a pair also needs mostly idle workers.
