@@ -543,3 +543,23 @@ When all nodes left on slow storage, the final snapshot was saved in 11 of 11 ru
 that 0.1.0 had suspended or lost were resumed by A, and seven by D, each with the sequential answer.
 
 Not tested: gigabytes of state or results, a burst of 200 joiners, `Decision`, keyed spawns from a `Bag`, nodes with `--seed`, several machines, and a soak.
+
+## The soak with kills of all nodes
+
+115 minutes on 06fed22, beside builds and tests that kept the load average near 100. A first start was abandoned after nine minutes: the search's own keys grew with its task count, by 6 MB of
+snapshots each minute, so no leak could have shown. The search now has at most 32,768 such keys. The recorder killed all nodes every 25 minutes, which is also the longest life of a process.
+
+Promises 1 to 4 passed, and promise 5 with `--excuse-silence`: 168 million tasks, 2,314 starts, 608 kills, 2,338,058 client operations with a longest wait of 3.7 s, and 89.4% efficiency.
+The job directory peaked at 17.5 MiB and 117 files. The check of memory **failed**: one process grew by 5.1 MiB against a limit of 4, and the peak was 34 MiB. The cause is not traced.
+These are the sample counts of the long-lived processes, and their minima in MiB by eighths of their lives:
+
+```text
+1487 [18.8, 24.3, 24.9, 26.0, 26.2, 27.3, 27.7, 28.5]
+1493 [3.2, 26.1, 27.3, 27.7, 27.8, 27.4, 28.9, 19.0]
+1485 [14.0, 26.8, 27.1, 29.3, 28.1, 28.2, 30.4, 29.6]
+1485 [13.8, 26.5, 26.3, 27.4, 28.8, 28.5, 28.5, 28.8]
+1486 [14.5, 26.5, 27.9, 27.8, 29.3, 28.8, 29.4, 29.2]
+1486 [0.4, 27.0, 26.7, 27.9, 28.2, 28.6, 29.3, 29.6]
+1488 [18.4, 27.0, 26.8, 27.8, 27.8, 27.6, 28.1, 28.0]
+1488 [17.9, 24.4, 25.7, 28.0, 27.3, 27.8, 28.8, 29.2]
+```
