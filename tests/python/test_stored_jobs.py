@@ -1,0 +1,52 @@
+"""A job that an earlier release has suspended resumes after `lifeline restart --accept-build`."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import lifeline
+
+pytestmark = pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the job has bytecode of Python 3.11")
+
+
+@pytest.fixture
+def project_directory(tmp_path):
+    """It has script.py, model.py, and their job, which has completed 354 of 2,047 tasks."""
+    shutil.unpack_archive(Path(__file__).parent / "jobs/suspended-0.4.0.tar.gz", tmp_path)
+    tool_path = Path(lifeline.__file__).parent / "bin/lifeline"
+    subprocess.run([tool_path, "restart", "--accept-build", "--job-dir", tmp_path / "job"], check=True)
+    return tmp_path
+
+
+def run_project(directory):
+    """The job's stored import path does not exist."""
+    return subprocess.run(
+        [sys.executable, "script.py", "{}"],
+        cwd=directory,
+        env={**os.environ, "PYTHONPATH": f"{os.environ['PYTHONPATH']}:{directory}"},
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+
+
+def test_suspended_job_resumes_exactly(project_directory):
+    for is_resumed in (True, False):  # The second call gets the stored result.
+        process = run_project(project_directory)
+        assert process.returncode == 0, process.stderr
+        state, result, expected_result = json.loads(process.stdout)
+        assert (state, result) == ("finished", expected_result)
+        assert ("from snapshot 1 of run 1" in process.stderr) == is_resumed
+
+
+@pytest.mark.parametrize("text, edited_text", [("Settings(10)", "Settings(9)"), ("SCALE = 3", "SCALE = 4")])
+def test_finished_job_refuses_an_edited_script(project_directory, text, edited_text):
+    assert run_project(project_directory).returncode == 0
+    script_path = project_directory / "script.py"
+    script_path.write_text(script_path.read_text().replace(text, edited_text))
+    assert "InputError" in run_project(project_directory).stderr
