@@ -157,6 +157,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A closure on 200 machines](closure-on-200-machines.md)
 - [Measurements up to release 0.4.0](measurements.md)
 - [Every kind of search on 1,000 machines](thousand-machines.md)
+- [Where the time goes on 500 machines](where-the-time-goes.md)
 
 ## The project
 

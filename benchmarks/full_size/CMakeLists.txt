@@ -1,0 +1,1 @@
+lifeline_add_program(sample-machine NO_INSTALL SOURCES sample_machine.cpp DEPENDS lifeline_headers)
