@@ -230,8 +230,15 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
 void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
   std::vector<SnapshotName> snapshots = list_snapshots(snapshot.run_number);
   std::erase_if(snapshots, [&](SnapshotName other) { return other >= snapshot || has_manifest(other); });
-  if (!snapshots.empty() && may_delete_snapshots(snapshot.run_number)) {
-    delete_snapshots(snapshots);
+  if (snapshots.empty() || !may_delete_snapshots(snapshot.run_number)) {
+    return;
+  }
+  for (const SnapshotName failed_snapshot : snapshots) {
+    directory_->check_run_is_own();
+    try {
+      discard_unpublished_snapshot(get_snapshot_path(failed_snapshot));
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next snapshot repeats it.
+    }
   }
 }
 

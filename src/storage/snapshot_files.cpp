@@ -30,6 +30,7 @@
 #include <system_error>
 
 #include "lifeline/detail/codec.hpp"
+#include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
 #include "storage/record_file.hpp"
@@ -42,6 +43,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view node_file_prefix = "node-";
 constexpr std::string_view suspect_prefix = "suspect-";
+constexpr const char* discard_marker_name = "discarded";
+constexpr std::string_view pending_manifest_prefix = ".manifest.";  ///< See TemporaryFile.
 
 /// `snapshot_path` is the directory of `snapshot`.
 fs::path get_extent_path(const fs::path& snapshot_path, SnapshotId snapshot, const FileExtent& extent) {
@@ -93,8 +96,17 @@ fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {
   return snapshot_path / fmt::format("{}{}", node_file_prefix, to_number(writer));
 }
 
+/// R25: the writer creates its pending file and then looks for the discard marker. A deletion creates the
+/// marker and then removes the pending files. So the rename either precedes the deletion's check, or fails.
 void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& manifest,
                          const std::string& problem_fingerprint, const std::function<void()>& check_fence) {
+  const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
+                                   encode(served_key_version.load())};
+  const TemporaryFile file(snapshot_path / manifest_name);
+  file.write_contents(encode_record_file(records), {.is_durable = true});
+  if (has_shared_file(snapshot_path / discard_marker_name)) {
+    throw std::runtime_error("a later snapshot has started");
+  }
   // A member whose job directory is a clone reports shards that are not here.
   std::vector<std::uint64_t> writers = list_numbered_entries(snapshot_path, node_file_prefix);
   std::ranges::sort(writers);
@@ -110,14 +122,39 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
   check_fence();
   link_base_files(snapshot_path, manifest);
   sync_path(snapshot_path);
-  const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
-                                   encode(served_key_version.load())};
   // If the job directory is replaced after the check, the rename finds no source and has no effect.
-  const TemporaryFile file(snapshot_path / manifest_name);
-  file.write_contents(encode_record_file(records), {.is_durable = true});
   check_fence();
   file.rename_to(snapshot_path / manifest_name);
   sync_path(snapshot_path);
+}
+
+void discard_unpublished_snapshot(const fs::path& snapshot_path) {
+  const fs::path marker_path = snapshot_path / discard_marker_name;
+  try {
+    replace_file(marker_path, "");
+  } catch (const std::system_error& error) {
+    // Only this deletion may free the space, and no writer can create its pending file without that.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
+      throw;
+    }
+  }
+  const std::vector<std::string> names = list_directory(snapshot_path);
+  for (const std::string& name : names) {
+    if (name.starts_with(pending_manifest_prefix)) {
+      remove_files(snapshot_path / name);
+    }
+  }
+  if (has_shared_file(snapshot_path / manifest_name)) {
+    return remove_files(marker_path);
+  }
+  // The marker goes last, so a writer that does not find it misses the node files.
+  for (const std::string& name : names) {
+    if (name != discard_marker_name) {
+      remove_files(snapshot_path / name);
+    }
+  }
+  remove_files(marker_path);
+  get_file_system().remove_file(snapshot_path);  // Fails if a writer has added a name since.
 }
 
 std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snapshot_path) {

@@ -3,6 +3,7 @@
 //   node-ID     the sections that this node wrote, each with the format of a record file
 //   base-K-ID   a hard link to node-ID of the earlier snapshot K, some of whose sections are still current
 //   manifest    names the extents of every shard
+//   discarded   a node is deleting the snapshot unless it has a manifest
 //   suspect-I   a node could not load shard I, so a founder verifies it
 #pragma once
 
@@ -24,6 +25,9 @@ std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_p
 /// Throws std::runtime_error if a file is missing. `check_fence` throws if `snapshot_path` must not change.
 void write_manifest_file(const std::filesystem::path& snapshot_path, const SnapshotManifest& manifest,
                          const std::string& problem_fingerprint, const std::function<void()>& check_fence);
+
+/// Deletes a snapshot unless it has a manifest, also one that write_manifest_file() adds concurrently.
+void discard_unpublished_snapshot(const std::filesystem::path& snapshot_path);
 
 /// Reads a snapshot of any known format version, and returns its contents in the current one. Every function
 /// throws DecodeError, with the file's name, if the snapshot is damaged, and std::system_error if a read

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <map>
 
-#include "../known_issue.hpp"
 #include "call_scheduler.hpp"
 #include "os/files.hpp"
 #include "storage/recovery_files.hpp"
@@ -72,6 +72,54 @@ TEST(WriteFence, R65LateRestartDeletesNoResultOfALaterRun) {
   }
 }
 
+TEST(WriteFence, R65ResultOfARunEitherPrecedesTheClaimOfItsSuccessorOrIsNotStored) {
+  for (const RunState state : {RunState::finished, RunState::failed, RunState::cancelled}) {
+    const View view{.outcome = {.state = state, .text = SharedBytes("42")}};
+    std::map<bool, unsigned> outcome_counts;
+    for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+      const TemporaryDirectory root("lifeline-test-");
+      const JobDirectory directory(root.get_path());
+      ASSERT_TRUE(directory.claim_run(1));
+      const auto end_job = [&] {
+        try {
+          directory.record_result(make_result_document(view, {.run_number = 1}, 0));
+        } catch (const SupersededError&) {
+          EXPECT_TRUE(state != RunState::finished || !directory.read_result()) << "seed " << seed;
+        }
+      };
+      bool has_found_result = false;
+      const auto found_run = [&] {
+        for (std::uint64_t index = 0; index < seed % 10; ++index) {
+          static_cast<void>(directory.read_unchecked_state());  // Delays the claim.
+        }
+        ASSERT_TRUE(directory.claim_run(2));
+        has_found_result = directory.read_result().has_value();
+      };
+      run_interleaved({{.run = end_job}, {.run = found_run}}, {.seed = seed});
+      EXPECT_EQ(directory.read_result().has_value(), has_found_result) << "seed " << seed;
+      ++outcome_counts[has_found_result];
+    }
+    EXPECT_EQ(outcome_counts.size(), 2U);
+  }
+}
+
+TEST(WriteFence, R132AnswerOfAPrivateRunDoesNotEndTheClaimedRunWithItsNumber) {
+  const TemporaryDirectory root("lifeline-test-");
+  const JobDirectory directory(root.get_path());
+  ASSERT_TRUE(directory.claim_run(1));
+  const JobDefinition job{
+      .run_number = 2, .private_run_count = 1, .run_nonces = {directory.create_run_nonce(1).front(), 8}};
+  const View view{.outcome = {.state = RunState::finished, .text = SharedBytes("42")}};
+  const ResultDocument document = parse_result_document(make_result_document(view, job, 0).text).value();
+  directory.record_result(document);
+  ASSERT_TRUE(directory.read_result());
+  directory.delete_result();
+  ASSERT_TRUE(directory.claim_run(2));
+  static_cast<void>(directory.create_run_nonce(2));
+  EXPECT_THROW(directory.record_result(document), SupersededError);
+  EXPECT_FALSE(directory.read_result());
+}
+
 TEST(WriteFence, R132UnclaimedRunNumberDoesNotPassTheFence) {
   const TemporaryDirectory root("lifeline-test-");
   const JobDirectory directory(root.get_path());
@@ -107,6 +155,7 @@ std::vector<std::filesystem::path> create_job(const JobDirectory& directory, con
   for (const std::uint32_t id : {1, 2, 3}) {
     const std::filesystem::path path = SnapshotCatalog(directory).get_snapshot_path({1, SnapshotId{id}});
     create_directory_exclusively(path);
+    replace_file(path / "node-1", job_name);
     replace_file(paths.emplace_back(path / "manifest"), job_name);
   }
   return paths;
@@ -184,9 +233,32 @@ TEST(WriteFence, CheckDetectsWritesToAReusedPath) {
   EXPECT_GT(damage.deleted_file_count, 1U);
 }
 
+/// Publishes a snapshot whose only section is in the file of node 1. Returns false if that fails.
+bool try_publication(const JobDirectory& directory, SnapshotId id) {
+  try {
+    RecoveryFiles(directory).publish_snapshot(
+        1, {.id = id, .shards = {{.id = root_shard, .extents = {{.snapshot = id, .writer = NodeId{1}}}}}},
+        "problem");
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+/// A snapshot is either listed and whole, or deleted.
+void check_publication(const JobDirectory& directory, SnapshotName snapshot, bool is_published) {
+  const std::filesystem::path path = SnapshotCatalog(directory).get_snapshot_path(snapshot);
+  EXPECT_EQ(std::ranges::count(directory.read_description().value().snapshots, snapshot),
+            is_published ? 1 : 0);
+  std::vector<std::string> names = list_directory(path);
+  std::ranges::sort(names);
+  EXPECT_EQ(names,
+            (is_published ? std::vector<std::string>{"manifest", "node-1"} : std::vector<std::string>()));
+}
+
 TEST(WriteFence, DeletionOfFailedSnapshotsKeepsOneThatIsPublishedMeanwhile) {
   constexpr SnapshotName late_snapshot{1, SnapshotId{3}};
-  bool lacks_listed_snapshot = false;
+  std::map<bool, unsigned> publication_counts;
   for (unsigned call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
     const TemporaryDirectory root("lifeline-test-");
     const JobDirectory directory(root.get_path() / "job");
@@ -195,21 +267,46 @@ TEST(WriteFence, DeletionOfFailedSnapshotsKeepsOneThatIsPublishedMeanwhile) {
     const auto delete_snapshots = [&] {
       SnapshotCatalog(directory).delete_failed_snapshots({1, SnapshotId{4}});
     };
+    bool is_published = false;
     const auto publish_snapshot = [&] {
       if (call_count++ == call_index && std::filesystem::exists(manifest_path.parent_path())) {
         // The calls of another thread are not scheduled.
-        std::async(std::launch::async, [&] {
-          RecoveryFiles(directory).publish_snapshot(1, {.id = late_snapshot.id}, "problem");
-        }).get();
+        is_published = std::async(std::launch::async, try_publication, directory, late_snapshot.id).get();
       }
     };
     call_count = 0;
     run_interleaved({{.run = delete_snapshots}}, {.on_call = publish_snapshot});
-    lacks_listed_snapshot |=
-        std::ranges::count(directory.read_description().value().snapshots, late_snapshot) > 0 &&
-        !std::filesystem::exists(manifest_path);
+    SCOPED_TRACE(call_index);
+    check_publication(directory, late_snapshot, is_published);
+    ++publication_counts[is_published];
   }
-  expect_known_issue(lacks_listed_snapshot, "job.json lists a snapshot that another member has deleted");
+  EXPECT_EQ(publication_counts.size(), 2U);
+}
+
+TEST(WriteFence, PublicationAndDeletionOfASnapshotExcludeEachOther) {
+  constexpr SnapshotName late_snapshot{1, SnapshotId{3}};
+  std::map<bool, unsigned> publication_counts;
+  for (unsigned call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
+    const TemporaryDirectory root("lifeline-test-");
+    const JobDirectory directory(root.get_path() / "job");
+    std::filesystem::remove(create_job(directory, "job").back());
+    bool is_published = false;
+    const auto delete_snapshots = [&] {
+      if (call_count++ == call_index) {
+        std::async(std::launch::async, [&] {
+          SnapshotCatalog(directory).delete_failed_snapshots({1, SnapshotId{4}});
+        }).get();
+      }
+    };
+    call_count = 0;
+    run_interleaved({{.run = [&] { is_published = try_publication(directory, late_snapshot.id); }}},
+                    {.on_call = delete_snapshots});
+    SCOPED_TRACE(call_index);
+    check_publication(directory, late_snapshot, is_published);
+    ++publication_counts[is_published];
+    call_count += is_published ? 0 : 1;  // An error has ended this attempt early.
+  }
+  EXPECT_EQ(publication_counts.size(), 2U);
 }
 
 }  // namespace
