@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
   std::string trace_level;
   command.add_option("--seed", options.seed, "The first seed");
   command.add_option("--count", seed_count, "The number of seeds");
+  command.add_flag("--seed-members", options.has_seed_members,
+                   "Add members without the shared job directory");
   command.add_option("--trace", trace_level, "Print the events, or also each file call")
       ->check(CLI::IsMember({"events", "calls"}));
   try {
@@ -32,10 +34,11 @@ int main(int argc, char** argv) {
     }
     total.call_count += outcome.call_count;
     total.run_count += outcome.run_count;
+    total.private_run_count += outcome.private_run_count;
     total.acknowledgement_count += outcome.acknowledgement_count;
   }
-  std::cout << fmt::format("{} of {} seeds failed; {} runs, {} acknowledged updates, {} file calls\n",
-                           failure_count, seed_count, total.run_count, total.acknowledgement_count,
-                           total.call_count);
+  std::cout << fmt::format(
+      "{} of {} seeds failed; {} runs ({} private), {} acknowledged updates, {} file calls\n", failure_count,
+      seed_count, total.run_count, total.private_run_count, total.acknowledgement_count, total.call_count);
   return failure_count == 0 ? 0 : 1;
 }

@@ -15,6 +15,9 @@ ModelHost::ModelHost(World& world, NodeSettings settings, Duration construction_
       address_(fmt::format("10.0.0.{}:{}", process_->machine_index, 7000 + process_->index)),
       construction_duration_(construction_duration) {
   world.processes[address_] = process_;
+  if (get_settings().has_shared_directory()) {
+    world.seed_address = address_;
+  }
 }
 
 void ModelHost::run_process() {
@@ -24,7 +27,7 @@ void ModelHost::run_process() {
   }
   if (error_ && !process_->has_seen_error) {
     world_->checker->report_violation("unjustified exit", *error_);
-  } else if (printed_result_ && !error_) {
+  } else if (printed_result_ && !error_ && get_settings().has_shared_directory()) {
     world_->checker->on_reported_result(*printed_result_, has_stored_result_);
   }
 }

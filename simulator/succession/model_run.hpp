@@ -10,6 +10,7 @@ struct ModelMember {
   NodeId id = NodeId::none;
   Address address;
   const SimulatedProcess* process = nullptr;
+  bool has_shared_directory = true;
   Time last_quorum_time{};
   bool has_exited = false;  ///< Its session has ended, or has given up storing the result.
 };
@@ -30,8 +31,10 @@ struct RunningSnapshot {
 /// The replicated state of a run. It is available while a majority of the members is.
 struct ModelRun {
   JobDefinition job;
+  std::uint32_t claimed_run_number = 1;  ///< Like that of RunRank, but independent of the code under test.
   std::string token;
   RestoredSnapshot restored_snapshot;
+  bool has_objects = false;
   std::vector<ModelMember> members;
   ViewPointer view;
   RunOutcome outcome;
@@ -44,11 +47,16 @@ struct ModelRun {
   Time next_snapshot_time{};
 
   ModelMember* find_member(NodeId id);
-  NodeId add_member(const Address& address, const SimulatedProcess& process);
+  NodeId add_member(const Address& address, const SimulatedProcess& process, bool has_shared_directory);
+  [[nodiscard]] bool is_private() const { return claimed_run_number != job.run_number; }
+  /// The text of the outcome is `claimed_run_number`.
   void end_run(RunState final_state, bool may_continue = false);
-  /// Must follow each change of `members`.
+  /// Must follow each change of `members` and of `saved_snapshot`.
   void update_view();
 };
+
+/// Stands for World::seed_address in NodeSettings::seeds.
+inline constexpr const char* fixed_seed = "seed:7000";
 
 /// What the processes of one simulation share.
 struct World {
@@ -62,8 +70,14 @@ struct World {
   std::uint64_t acknowledgement_count = 0;
   std::vector<std::shared_ptr<ModelRun>> runs;
   std::map<Address, const SimulatedProcess*> processes;
+  Address
+      seed_address;  ///< Of the latest node with the directory, which stands for one with a fixed address.
+  std::map<Address, std::shared_ptr<ModelRun>> announced_runs;  ///< R130. By the recipient.
   std::set<std::uint32_t> isolated_processes;  ///< By index. They reach only each other, and the disk.
   std::set<std::uint32_t> silent_processes;    ///< Dead ones whose machine refuses no connection.
+
+  /// Returns the number of the latest claimed run that `job` descends from, by their nonces.
+  [[nodiscard]] std::uint32_t find_claimed_run_number(const JobDefinition& job) const;
 
   /// Whether a packet of `sender` gets a reply from the process `recipient`, or from its machine.
   [[nodiscard]] bool can_reach(const SimulatedProcess& sender, const SimulatedProcess& recipient) const;

@@ -28,7 +28,11 @@ class ModelSession final : public Session {
   Verdict poll_member(ModelMember& member);
   void poll_joiner();
   void probe_contact(const Address& address);
+  void probe_seed(const Address& address);
+  [[nodiscard]] std::shared_ptr<ModelRun> find_answering_run(const Address& address) const;
   Verdict poll_directory();
+  void announce_run();
+  Verdict poll_announcements();
   [[nodiscard]] bool is_responsive(const ModelMember& member) const;
   [[nodiscard]] bool has_quorum(const ModelRun& run) const;
   [[nodiscard]] RunMembership get_membership() const;
@@ -37,14 +41,16 @@ class ModelSession final : public Session {
   ModelHost* host_;
   World* world_;
   SessionOptions options_;
-  DiskSnapshotStore store_;
-  RunWatch watch_;
+  // Both are present if the process has the shared job directory.
+  std::optional<DiskSnapshotStore> store_;
+  std::optional<RunWatch> watch_;
   ResultExchange result_exchange_;
   std::vector<Address> contacts_;
   ContactStatus contact_status_;
   std::shared_ptr<ModelRun> run_;
   std::optional<ModelWorker> worker_;
   NodeId id_ = NodeId::none;  ///< The latest one.
+  RunSummary successor_summary_;
   bool must_store_result_ = false;
 };
 

@@ -15,7 +15,10 @@ constexpr SnapshotId first_snapshot = 1;
 
 void ModelWorker::perform_step(NodeId id) {
   if (!run_->state) {
-    return poll_restore();
+    if (store_ != nullptr) {
+      poll_restore();
+    }
+    return;
   }
   if (++run_->state->task_count >= world_->total_task_count) {
     return run_->end_run(RunState::finished);
@@ -23,9 +26,11 @@ void ModelWorker::perform_step(NodeId id) {
   if (world_->random->draw_boolean(world_->update_probability)) {
     execute_update();
   }
-  log_records(id);
-  take_completions();
-  poll_snapshot(id);
+  if (store_ != nullptr) {
+    log_records(id);
+    take_completions();
+    poll_snapshot(id);
+  }
 }
 
 void ModelWorker::poll_restore() {
@@ -118,6 +123,7 @@ void ModelWorker::take_completions() {
       world_->trace_event(
           fmt::format("saves snapshot {} of run {}", to_number(snapshot->id), run_->job.run_number));
       run_->saved_snapshot = snapshot->id;
+      run_->update_view();
       world_->checker->on_saved_snapshot(run_->job.run_number, snapshot->state.task_count);
       snapshot.reset();
     }

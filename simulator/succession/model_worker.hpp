@@ -9,8 +9,9 @@ namespace lifeline::detail::succession {
 /// commit, and saves snapshots. All that goes through the real DiskSnapshotStore.
 class ModelWorker {
  public:
-  ModelWorker(World& world, ModelRun& run, DiskSnapshotStore& store)
-      : world_(&world), run_(&run), store_(&store) {}
+  /// `store` is null in a member without the job directory, which leaves all storage to the others.
+  ModelWorker(World& world, ModelRun& run, DiskSnapshotStore* store)
+      : world_(&world), run_(&run), store_(store) {}
 
   /// For member `id`, while the run has a quorum.
   void perform_step(NodeId id);

@@ -4,7 +4,19 @@
 
 #include <algorithm>
 
+#include "storage/json_members.hpp"
+
 namespace lifeline::detail::succession {
+namespace {
+
+/// See ModelRun::end_run.
+std::uint32_t get_claimed_run_number(const ResultDocument& document) {
+  return std::stoul(document.state == RunState::finished
+                        ? std::string(get_json_member(document.text, R"("result")"))
+                        : document.error);
+}
+
+}  // namespace
 
 void SuccessionChecker::report_violation(std::string_view property, std::string_view detail) {
   if (!violation_) {
@@ -17,6 +29,24 @@ void SuccessionChecker::on_run_start(std::uint32_t run_number) {
     report_violation("one founder", fmt::format("run {} starts twice", run_number));
   }
   check_succession();
+}
+
+void SuccessionChecker::on_private_run_start(const JobDefinition& job, std::uint32_t claimed_run_number) {
+  for (const auto& [run_number, run] : runs_) {
+    if (run_number <= claimed_run_number && !run.promised_state.updates.empty()) {
+      report_violation("lost update",
+                       fmt::format("run {} has acknowledged updates, and private run {} starts", run_number,
+                                   job.run_number));
+    }
+  }
+  if (job.solutions.first_owned_run_number <= claimed_run_number) {
+    report_violation("lost work", fmt::format("private run {} may delete the solutions of run {}",
+                                              job.run_number, claimed_run_number));
+  }
+  if (job.get_run_rank() >= RunRank{.claimed_run_number = claimed_run_number + 1}) {
+    report_violation("two runs", fmt::format("private run {} does not give way to run {} of the directory",
+                                             job.run_number, claimed_run_number + 1));
+  }
 }
 
 void SuccessionChecker::on_restore(std::uint32_t run_number, const JobState& state) {
@@ -82,7 +112,7 @@ void SuccessionChecker::on_reported_result(const ResultDocument& document, bool 
 void SuccessionChecker::on_reopened_job(std::uint32_t last_run_number) {
   reopened_run_number_ = std::max(reopened_run_number_, last_run_number);
   check_files();
-  if (result_ && !is_finished() && result_->run_number <= reopened_run_number_) {
+  if (result_ && !is_finished() && get_claimed_run_number(*result_) <= reopened_run_number_) {
     report_violation("stale cancellation", "it remains after `lifeline restart`");
   }
 }
@@ -121,9 +151,9 @@ void SuccessionChecker::check_result_change(const InodePointer& inode) {
     return;
   }
   stored_result_texts_.insert(result_->text);
-  if (!is_finished() &&
-      (result_->run_number < get_last_run_number() || result_->run_number <= reopened_run_number_)) {
-    report_violation("stale cancellation",
+  if (const std::uint32_t run_number = get_claimed_run_number(*result_);
+      run_number < get_last_run_number() || run_number <= reopened_run_number_) {
+    report_violation(is_finished() ? "stale answer" : "stale cancellation",
                      fmt::format("superseded run {} ends the job", result_->run_number));
   }
 }

@@ -21,6 +21,8 @@ class SuccessionChecker {
       : file_system_(&file_system), directory_(&directory) {}
 
   void on_run_start(std::uint32_t run_number);
+  /// Members without the directory start `job` from the root tasks, after run `claimed_run_number`.
+  void on_private_run_start(const JobDefinition& job, std::uint32_t claimed_run_number);
   void on_restore(std::uint32_t run_number, const JobState& state);
   /// A client has got the reply to the last of `updates`, and may have read the others.
   void on_acknowledgement(std::uint32_t run_number, std::span<const std::uint64_t> updates);

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration max_fault_duration = 40s;
+constexpr const char* seed_token = "0123456789abcdef0123456789abcdef";
 constexpr std::array call_names{"open",  "read", "status", "list", "lock",   "create",
                                 "write", "sync", "mkdir",  "link", "rename", "remove"};
 
@@ -53,13 +54,17 @@ class SuccessionSimulation {
     return {.violation = violation,
             .call_count = call_count_,
             .run_count = world_.runs.size(),
+            .private_run_count =
+                static_cast<std::uint64_t>(std::ranges::count_if(world_.runs, &ModelRun::is_private)),
             .acknowledgement_count = world_.acknowledgement_count};
   }
 
  private:
+  enum class ProcessKind : std::uint8_t { node, seed_member, tool };
+
   struct Process {
     SimulatedProcess state;
-    bool is_tool = false;
+    ProcessKind kind = ProcessKind::node;
     std::thread thread;
   };
 
@@ -67,13 +72,18 @@ class SuccessionSimulation {
   bool run_until(Time end_time, const std::function<void()>& perform_action) {
     while (get_monotonic_time() < end_time) {
       join_processes();
-      if (checker_.get_violation() || (checker_.is_finished() && count_processes(false) == 0)) {
+      if (checker_.get_violation() || (checker_.is_finished() && count_processes(ProcessKind::node) == 0)) {
         return true;
       }
-      if (checker_.get_stored_result() && !checker_.is_finished() && count_processes(true) == 0) {
+      if (checker_.get_stored_result() && !checker_.is_finished() &&
+          count_processes(ProcessKind::tool) == 0) {
         start_restart_command();
-      } else if (!checker_.is_finished() && count_processes(false) < node_count_) {
+      } else if (!checker_.is_finished() && count_processes(ProcessKind::node) < node_count_ &&
+                 get_monotonic_time() >= node_return_time_) {
         start_node();
+      }
+      if (!checker_.is_finished() && count_processes(ProcessKind::seed_member) < seed_member_count_) {
+        start_seed_member();
       }
       perform_action();
       scheduler_.sleep_for(random_.draw_log_uniform_duration(1ms, 3s));
@@ -90,18 +100,18 @@ class SuccessionSimulation {
   }
 
   /// Ignores paused nodes during the faults, so that others take their place.
-  [[nodiscard]] std::size_t count_processes(bool is_tool) const {
+  [[nodiscard]] std::size_t count_processes(ProcessKind kind) const {
     const Time now = get_monotonic_time();
-    const bool counts_paused = is_tool || checker_.is_finished() || now >= fault_end_time_;
+    const bool counts_paused = kind == ProcessKind::tool || checker_.is_finished() || now >= fault_end_time_;
     return std::ranges::count_if(processes_, [&](const Process& process) {
-      return process.is_tool == is_tool && !process.state.is_dead &&
+      return process.kind == kind && !process.state.is_dead &&
              (counts_paused || process.state.resume_time <= now);
     });
   }
 
-  void start_process(bool is_tool, std::function<void()> run_main) {
+  void start_process(ProcessKind kind, std::function<void()> run_main) {
     Process& process = processes_.emplace_back();
-    process.is_tool = is_tool;
+    process.kind = kind;
     process.state = {.index = static_cast<std::uint32_t>(processes_.size()),
                      .machine_index = is_nfs_ ? random_.draw_integer(1U, 4U) : 1};
     process.thread = scheduler_.start_process_thread(process.state, std::move(run_main));
@@ -115,7 +125,26 @@ class SuccessionSimulation {
     if (!checker_.has_saved_work() || random_.draw_boolean(0.5)) {
       settings.problem = "problem";
     }
-    start_process(false, [this, settings = std::move(settings)] {
+    if (options_->has_seed_members) {
+      settings.token = seed_token;
+    }
+    start_node_process(ProcessKind::node, std::move(settings));
+  }
+
+  /// Some use the shared directory as their own, as the launcher of the first machine does with their result.
+  void start_seed_member() {
+    start_node_process(
+        ProcessKind::seed_member,
+        {.job_directory = random_.draw_boolean(0.3) ? directory_.get_path()
+                                                    : std::filesystem::path(mount_point) /
+                                                          fmt::format("private-{}", processes_.size()),
+         .seeds = {fixed_seed},
+         .token = seed_token,
+         .join_timeout = 24h});
+  }
+
+  void start_node_process(ProcessKind kind, NodeSettings settings) {
+    start_process(kind, [this, settings = std::move(settings)] {
       ModelHost host(world_, settings, construction_duration_);
       host.run_process();
       kill_process(scheduler_.get_current_process(), false);
@@ -123,7 +152,7 @@ class SuccessionSimulation {
   }
 
   void start_restart_command() {
-    start_process(true, [this] {
+    start_process(ProcessKind::tool, [this] {
       SimulatedProcess& process = scheduler_.get_current_process();
       const std::uint32_t last_run_number = checker_.get_last_run_number();
       trace_event("runs `lifeline restart`");
@@ -145,12 +174,16 @@ class SuccessionSimulation {
   }
 
   void perform_random_action() {
+    if (get_monotonic_time() < node_return_time_ && !world_.runs.empty() && random_.draw_boolean(0.05)) {
+      trace_event("a shard is lost");
+      world_.runs.back()->end_run(RunState::lost, true);
+    }
     if (options_->choose_fault || !random_.draw_boolean(action_probability_)) {
       return;
     }
     const std::shared_ptr<ModelRun> run =
         world_.runs.empty() ? std::make_shared<ModelRun>() : world_.runs.back();
-    const std::vector<std::pair<const char*, std::function<void()>>> actions{
+    std::vector<std::pair<const char*, std::function<void()>>> actions{
         {"a shard is lost", [&] { run->end_run(RunState::lost, true); }},
         {"the job is suspended", [&] { run->end_run(RunState::suspended); }},
         {"the job is cancelled", [&] { run->end_run(RunState::cancelled); }},
@@ -159,9 +192,26 @@ class SuccessionSimulation {
         {"all processes pause", [&] { pause_processes(); }},
         {"the partition heals", [&] { world_.isolated_processes.clear(); }},
         {"a partition begins", [&] { isolate_processes(); }}};
+    if (options_->has_seed_members) {
+      actions.insert(actions.end(), 4,
+                     {"the nodes with the directory leave", [&] { remove_directory_nodes(*run); }});
+    }
     const auto& [description, perform_action] = random_.draw_element(actions);
     trace_event(description);
     perform_action();
+  }
+
+  void remove_directory_nodes(ModelRun& run) {
+    node_return_time_ = get_monotonic_time() + draw_fault_duration();
+    for (Process& process : processes_) {
+      if (process.kind == ProcessKind::node) {
+        kill_process(process.state, false);
+      }
+    }
+    if (!std::ranges::all_of(run.members, &ModelMember::has_shared_directory) && !run.view->has_ended()) {
+      std::erase_if(run.members, [](const ModelMember& member) { return member.has_shared_directory; });
+      run.update_view();
+    }
   }
 
   void isolate_processes() {
@@ -322,8 +372,10 @@ class SuccessionSimulation {
   Duration construction_duration_ = random_.draw_boolean(0.2) ? random_.draw_duration(0s, 8s) : 0s;
   Duration recovery_timeout_ = random_.draw_element<Duration>({5s, 5s, 30s});
   Duration snapshot_interval_ = random_.draw_element<Duration>({1s, 4s, 20s});
-  double action_probability_ = random_.draw_element({0.0, 0.05, 0.2});
+  double action_probability_ = random_.draw_element({options_->has_seed_members ? 0.1 : 0.0, 0.05, 0.2});
   Time fault_end_time_ = start_time_ + random_.draw_duration(10s, 90s);
+  std::size_t seed_member_count_ = options_->has_seed_members ? random_.draw_integer<std::size_t>(1, 5) : 0;
+  Time node_return_time_{};  ///< No node with the directory is replaced before it.
 
   FaultPlan fault_plan_{random_};
   std::map<std::uint32_t, Outage> outages_;  ///< By machine.

@@ -11,6 +11,7 @@ struct SuccessionOptions {
   std::uint64_t seed = 1;
   std::ostream* trace = nullptr;
   bool traces_calls = false;
+  bool has_seed_members = false;  ///< Adds members without the shared job directory.
   /// For scenarios: replaces the random faults and actions.
   std::function<std::optional<FaultKind>(const FileCall&)> choose_fault;
   /// For mutation tests: may change the outcome of each file call, after the faults of the seed.
@@ -21,6 +22,7 @@ struct SuccessionOutcome {
   std::optional<std::string> violation;
   std::uint64_t call_count = 0;
   std::uint64_t run_count = 0;
+  std::uint64_t private_run_count = 0;
   std::uint64_t acknowledgement_count = 0;
 
   friend bool operator==(const SuccessionOutcome&, const SuccessionOutcome&) = default;

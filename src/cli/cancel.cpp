@@ -36,8 +36,7 @@ ResultDocument cancel_suspended_job(const JobDirectory& directory) {
 }
 
 /// Returns the end that the members report, or a RunEnd if there are none.
-JobEnd stop_members(JobClient& client, const JobOptions& job) {
-  const Time deadline = get_monotonic_time() + job.timeout;
+JobEnd stop_members(JobClient& client, const JobOptions& job, Time deadline) {
   // That suffices to see in the directory that all members have exited.
   const Duration attempt_timeout = job.location.directory
                                        ? std::min(job.timeout, min_stale_timeout + contact_refresh_interval)
@@ -52,6 +51,9 @@ JobEnd stop_members(JobClient& client, const JobOptions& job) {
       if (get_monotonic_time() >= deadline) {
         throw std::runtime_error(
             fmt::format("the job has not ended within --timeout-s {:g}", to_seconds(job.timeout)));
+      }
+      if (!job.location.directory) {
+        client.subscribe_to_directory_holder(attempt_timeout);
       }
       // Slow storage must not keep the job from ending within the timeout.
       const bool awaits_snapshot = get_monotonic_time() < deadline - job.timeout / 2;
@@ -89,15 +91,39 @@ ResultDocument store_end(JobClient& client, const JobDirectory& directory, const
   }
 }
 
+bool is_cancellation(const JobEnd& end) {
+  const auto* result = std::get_if<ResultDocument>(&end);
+  return result != nullptr && result->state == RunState::cancelled;
+}
+
+/// For a tool without the job directory. R65: a run that starts before a member has stored the cancellation
+/// revokes it, and must be cancelled too.
+JobEnd wait_for_stored_end(JobClient& client, const JobOptions& job, JobEnd end, Time deadline) {
+  try {
+    while (is_cancellation(end) && !client.confirm_stored_end(500ms)) {
+      if (get_monotonic_time() >= deadline) {
+        throw std::runtime_error(fmt::format("--timeout-s {:g} has expired", to_seconds(job.timeout)));
+      }
+      end = stop_members(client, job, deadline);
+    }
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("the run has stopped, but no member has confirmed that its end is stored, so the next "
+                    "node that starts "
+                    "may resume the job: {}; run `lifeline cancel --job-dir DIR` with the job's directory",
+                    error.what()));
+  }
+  return end;
+}
+
 ExitCode cancel_job(const JobOptions& job) {
   JobClient client(job.get_existing_location());
   wait_for_stored_incumbent(job.get_existing_location());
-  JobEnd end = stop_members(client, job);
-  if (job.location.directory) {
-    end = store_end(client, *job.location.directory, end);
-  }
-  const auto* result = std::get_if<ResultDocument>(&end);
-  if (result == nullptr || result->state != RunState::cancelled) {
+  const Time deadline = get_monotonic_time() + job.timeout;
+  JobEnd end = stop_members(client, job, deadline);
+  end = job.location.directory ? store_end(client, *job.location.directory, end)
+                               : wait_for_stored_end(client, job, std::move(end), deadline);
+  if (!is_cancellation(end)) {
     throw std::runtime_error(describe_job_end(end));
   }
   return ExitCode::success;

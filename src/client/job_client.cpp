@@ -72,9 +72,9 @@ void JobClient::read_directory() {
   DirectoryState& state = *read_state;
   pending_restart_.reset();
   is_run_starting_ = state.contacts && state.contacts->addresses.empty();
-  // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
+  // R65: a superseded run ends nothing.
   if (const auto* result = end_ ? std::get_if<ResultDocument>(&*end_) : nullptr;
-      result == nullptr || (result->state != RunState::finished && state.run_number > run_number_)) {
+      result == nullptr || state.run_number > run_rank_.claimed_run_number) {
     end_.reset();
   }
   if (state.result) {
@@ -137,9 +137,9 @@ bool JobClient::is_other_job(const RunSummary& summary) const {
 
 bool JobClient::is_superseded(const RunSummary& summary) const {
   try {
-    return summary.run_number < run_number_ ||
+    return summary.run_rank < run_rank_ ||
            (location_.directory &&
-            summary.run_number < location_.directory->read_unchecked_state().run_number);
+            summary.run_rank.claimed_run_number < location_.directory->read_unchecked_state().run_number);
   } catch (const std::system_error&) {
     return false;  // No run can start while the directory fails.
   }
@@ -147,13 +147,14 @@ bool JobClient::is_superseded(const RunSummary& summary) const {
 
 void JobClient::on_summary(const RunSummary& summary) {
   set_contacts(summary.contacts);
-  run_number_ = std::max(run_number_, summary.run_number);
+  run_rank_ = std::max(run_rank_, summary.run_rank);
   if (summary.run_end && summary.run_end->kind != RunEndKind::restarting && !is_superseded(summary)) {
     end_ = *summary.run_end;
   } else if (std::optional<ResultDocument> result =
                  parse_result_document(concatenate_bytes(summary.result_parts));
-             result && (result->state == RunState::finished || !is_superseded(summary))) {
+             result && !is_superseded(summary)) {
     end_ = std::move(*result);
+    is_end_stored_ |= summary.is_result_stored;
   }
 }
 
@@ -284,6 +285,25 @@ void JobClient::renew_subscriptions() {
                        Lane::control);
     }
   }
+}
+
+void JobClient::subscribe_to_directory_holder(Duration timeout) {
+  const std::optional<RunDescription> run = fetch_description(timeout);
+  if (const Member* holder = run ? run->view.find_directory_holder() : nullptr) {
+    const Address& address = holder->process.address;
+    subscribed_members_.insert(address);
+    transport_->send(address, encode_request(subscription_id, SummaryRequest{.is_subscription = true}),
+                     Lane::control);
+    // This reply follows the subscription on the connection.
+    ask_members({address}, SummaryRequest{}, std::min(timeout, subscription_check_interval));
+  }
+}
+
+bool JobClient::confirm_stored_end(Duration timeout) {
+  if (!run_until([this] { return is_end_stored_; }, get_monotonic_time() + timeout)) {
+    end_.reset();
+  }
+  return is_end_stored_;
 }
 
 bool JobClient::follow_job(Duration duration, Duration timeout) {

@@ -99,6 +99,13 @@ class JobClient {
   /// Gives the members of a job that has ended a short time to write result.json, if there is a directory.
   void wait_for_result_file();
 
+  /// Subscribes to a member with the job directory, if there is one. Throws like ask_any_member.
+  void subscribe_to_directory_holder(Duration timeout);
+
+  /// Returns whether a subscribed member reports within `timeout` that the job's result is stored. If not, a
+  /// later run may still supersede that result, so the client forgets it.
+  bool confirm_stored_end(Duration timeout);
+
   /// Whether the latest attempt to reach `address` has shown that no process of the job listens there.
   [[nodiscard]] bool is_absent(const Address& address) const { return absent_addresses_.contains(address); }
 
@@ -137,7 +144,8 @@ class JobClient {
   std::stop_callback<std::function<void()>> stop_callback_;
   std::string token_;
   std::optional<DirectoryFollower> directory_follower_ = location_.make_directory_follower();
-  std::uint32_t run_number_ = 0;          ///< The highest one of a summary.
+  RunRank run_rank_;  ///< The highest one of a summary.
+  bool is_end_stored_ = false;
   bool is_summary_requested_ = false;     ///< By the current request.
   std::unique_ptr<Transport> transport_;  ///< Null until the token is known.
   std::mt19937_64 random_generator_;

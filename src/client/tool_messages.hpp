@@ -39,11 +39,13 @@ struct ToolHeader {
 };
 
 struct RunSummary {
-  std::uint32_t run_number = 0;
+  RunRank run_rank;
   std::uint64_t run_nonce = 0;
   RunId run_id = RunId::none;
   std::vector<Address> contacts;          ///< A random sample of the members.
   std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
+  /// The sender has found the result in the shared job directory, or in its own if no member has that one.
+  bool is_result_stored = false;
   std::optional<RunEnd> run_end;
   std::vector<MappedFileInfo> mapped_files;  ///< That a process needs before it joins.
   std::string program_fingerprint;

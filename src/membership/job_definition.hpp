@@ -108,6 +108,15 @@ struct SolutionLocation {
   std::uint32_t first_owned_run_number = 1;
 };
 
+/// R130: orders the runs of a job. Members without the job directory number their runs without a claim, so
+/// the next claimed run supersedes all of those, whatever their numbers.
+struct RunRank {
+  std::uint32_t claimed_run_number = 0;  ///< Of the run, or of the latest claimed one that it descends from.
+  std::uint32_t private_run_count = 0;   ///< The runs since that one.
+
+  friend auto operator<=>(const RunRank&, const RunRank&) = default;
+};
+
 /// The constant part of a job. A joiner receives it with its first view.
 struct JobDefinition {
   Fingerprints fingerprints;
@@ -116,12 +125,17 @@ struct JobDefinition {
   JobSettings settings;
   std::uint64_t start_unix_time_ns = 0;
   std::uint32_t run_number = 1;
+  std::uint32_t private_run_count = 0;  ///< Of the last runs up to this one. See RunRank.
   /// A random number for each of runs 1 to `run_number`. Copies of a job directory repeat run numbers, but
   /// not nonces.
   std::vector<std::uint64_t> run_nonces;
   SolutionLocation solutions;
   /// R168: Application::get_search_fingerprint() of the founder. A process with another is never admitted.
   std::optional<std::uint64_t> search_fingerprint;
+
+  [[nodiscard]] RunRank get_run_rank() const {
+    return {.claimed_run_number = run_number - private_run_count, .private_run_count = private_run_count};
+  }
 
   /// Returns 0 if the nonce of run `number` is unknown.
   [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {

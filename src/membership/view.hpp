@@ -242,8 +242,7 @@ struct View {
   /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
   bool is_vacating = false;
   StopStage stop_stage = StopStage::none;
-  /// The founder lacked the job directory, so no member ever has it, and clients are answered without the
-  /// log.
+  /// The founder lacked the job directory, so no member ever has it, and only monitors are answered (R214).
   bool is_private_run = false;
   std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
   std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.

@@ -24,7 +24,6 @@ inline NodeId get_client_owner(RunId run_id) {
 /// What the primary adds to the request of a client that is no monitor.
 struct LogContext {
   ShardId shard = ShardId::none;
-  bool is_logged = true;
   SnapshotId next_snapshot = 1;      ///< The first that has not started.
   SnapshotId round_snapshot = 0;     ///< The first that starts in the current phase.
   SnapshotId home_barrier = 0;       ///< The first with all homes to which the request binds a name.

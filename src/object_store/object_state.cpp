@@ -188,8 +188,9 @@ Execution ObjectState::make_execution(const ObjectRequest& request, std::optiona
                                       SnapshotId required_snapshot) {
   Execution execution{.reply = std::move(reply)};
   if (request.client) {
-    execution.record =
-        logged ? log_.append_request(*request.client, *logged, required_snapshot) : std::nullopt;
+    execution.record = logged
+                           ? std::optional(log_.append_request(*request.client, *logged, required_snapshot))
+                           : std::nullopt;
     execution.required_snapshot = log_.get_required_snapshot(*request.client, request.session);
   }
   return execution;

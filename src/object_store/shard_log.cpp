@@ -52,15 +52,11 @@ SnapshotId ShardLog::get_barrier(const LogContext& context) const {
                    snapshots_.first_captured != 0 ? snapshots_.first_captured : context.next_snapshot});
 }
 
-std::optional<ClientLogRecord> ShardLog::append_request(const LogContext& context,
-                                                        const LoggedRequest& request,
-                                                        SnapshotId required_snapshot) {
+ClientLogRecord ShardLog::append_request(const LogContext& context, const LoggedRequest& request,
+                                         SnapshotId required_snapshot) {
   snapshots_.barrier = get_barrier(context);
   required_snapshot = std::max(required_snapshot, get_required_snapshot(context, request.session));
   snapshots_.required_by_session[request.session] = required_snapshot;
-  if (!context.is_logged) {
-    return std::nullopt;
-  }
   return kept_records_.emplace_back(ClientLogRecord{.shard = context.shard,
                                                     .number = ++record_count_,
                                                     .covering_snapshot = context.next_snapshot,

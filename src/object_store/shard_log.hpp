@@ -38,9 +38,9 @@ class ShardLog {
   void on_capture(SnapshotId snapshot);
 
   /// R200: numbers `request`, whose results depend on snapshot `required_snapshot`, and keeps it until it is
-  /// durable. Returns nothing unless `context.is_logged`.
-  std::optional<ClientLogRecord> append_request(const LogContext& context, const LoggedRequest& request,
-                                                SnapshotId required_snapshot);
+  /// durable.
+  ClientLogRecord append_request(const LogContext& context, const LoggedRequest& request,
+                                 SnapshotId required_snapshot);
 
   /// Returns the snapshot that must be saved before any reply of `session` leaves, a repeated one too.
   [[nodiscard]] SnapshotId get_required_snapshot(const LogContext& context, SessionId session) const;

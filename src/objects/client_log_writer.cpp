@@ -55,7 +55,6 @@ ClientLogWriter::ShardProgress& ClientLogWriter::take_over_shard(Primary& primar
 LogContext ClientLogWriter::prepare_request(Primary& primary, std::uint32_t max_home_index) {
   const bool binds_home = max_home_index > 0 && max_home_index <= home_barriers_.size();
   return {.shard = primary.get_config().id,
-          .is_logged = !context_.get_view().is_private_run,
           .next_snapshot = started_snapshot_ + 1,
           .round_snapshot = round_snapshot_,
           .home_barrier = binds_home ? home_barriers_[max_home_index - 1] : 0,

@@ -66,10 +66,10 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
 
 }  // namespace
 
-// R78, R79: no snapshot could save the effect of a client's request, or none before its holders exit.
+// R78, R79, R214: no snapshot could save the effect of a client's request, or none before its holders exit.
 void HomeService::on_view() {
   const View& view = context_.get_view();
-  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
+  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating || view.is_private_run;
   log_writer_.on_view(table_);
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }

@@ -53,9 +53,7 @@ void ReplyGate::discard_replies(const Address& client) {
 bool ReplyGate::may_release(const HeldReply& held) {
   const View& view = context_.get_view();
   const auto& [log_ticket, required_snapshot] = held.dependencies;
-  if (view.is_private_run
-          ? view.has_ended()
-          : writer_.get_durable_ticket() < log_ticket || view.recovery.saved_snapshot < required_snapshot) {
+  if (writer_.get_durable_ticket() < log_ticket || view.recovery.saved_snapshot < required_snapshot) {
     return false;
   }
   if (majority_guard_.permits_reply(held.commit_time)) {

@@ -15,7 +15,8 @@ namespace {
 std::uint32_t claim_ended_run(const JobDirectory& directory, const DirectoryState& state,
                               const RestartOptions& options, const RunProbe& is_run_alive) {
   const bool has_ended = state.run_end && state.run_end->kind != RunEndKind::restarting;
-  if (has_ended && !options.starts_from_root) {
+  // R132: a refused run does not fence the results of its predecessor.
+  if (has_ended && !options.starts_from_root && !state.run_end->is_refusal()) {
     return state.run_number;
   }
   const std::uint32_t run_number =
@@ -35,8 +36,7 @@ std::uint32_t claim_ended_run(const JobDirectory& directory, const DirectoryStat
 /// founder has reported it.
 SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryState& state) {
   const SnapshotCatalog catalog(directory);
-  if (state.description && state.run_end &&
-      (state.run_end->kind == RunEndKind::blocked || state.run_end->kind == RunEndKind::unreadable)) {
+  if (state.description && state.run_end && state.run_end->is_refusal()) {
     try {
       const SnapshotChoice choice = catalog.choose_snapshot(*state.description, state.run_number);
       return choice.snapshots.empty() ? SnapshotName{} : choice.snapshots.front();

@@ -341,7 +341,7 @@ class NodeProcess {
     for (const std::string& warning : point.loss_warnings) {
       report_event("replay_warning", fmt::format("warning: {}", warning));
     }
-    std::vector<Address> superseded_members = list_superseded_voters(job.run_number);
+    std::vector<Address> superseded_members = list_superseded_members(job.run_number);
     std::ranges::copy(point.detached_contacts, std::back_inserter(superseded_members));
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session = host_.open_session({.run_number = job.run_number,
@@ -387,10 +387,16 @@ class NodeProcess {
     is_private_founder_ = false;
     JobDefinition job = *served_job_;
     ++job.run_number;
+    if (job.private_run_count++ == 0) {  // R214: the snapshots need the partial files of the claimed runs.
+      job.solutions.first_owned_run_number = job.run_number;
+    }
     job.run_nonces.push_back(generate_nonce());
     report_restart(job.run_number, "ended", RestartPoint{}.description);
-    const std::unique_ptr<Session> session = host_.open_session(
-        {.token = *settings_.token, .job_id = job.fingerprints.job_id, .previous_address = address_});
+    const std::unique_ptr<Session> session =
+        host_.open_session({.token = *settings_.token,
+                            .job_id = job.fingerprints.job_id,
+                            .previous_address = address_,
+                            .last_writer_address = last_writer_address_});
     session->found_run(std::move(job), {.crashed_processes = crashed_processes_});
     return serve_run(*session, 0);
   }
@@ -399,19 +405,27 @@ class NodeProcess {
     const std::uint32_t run_number = options.run_number;
     options.remaining_join_time = remaining_join_time_;
     options.previous_address = address_;
+    options.min_run_rank = announced_run_rank_;
+    options.last_writer_address = last_writer_address_;
     options.failed_start_count = failed_start_count_;
-    options.superseded_members = list_superseded_voters(run_number);
+    options.superseded_members = list_superseded_members(run_number);
     return serve_run(*host_.open_session(std::move(options)), run_number);
   }
 
-  /// R130: they cannot see run `run_number` in the directory, and may still have a majority in theirs.
-  [[nodiscard]] std::vector<Address> list_superseded_voters(std::uint32_t run_number) const {
+  /// R130: they cannot see run `run_number` in the directory, and may still have a majority in theirs. Each
+  /// of them passes the announcement on to the voters and to another sample.
+  [[nodiscard]] std::vector<Address> list_superseded_members(std::uint32_t run_number) {
+    const RunRank rank = std::max(RunRank{.claimed_run_number = run_number}, announced_run_rank_);
+    if (!served_view_ || served_view_->has_ended() || !served_job_ || served_job_->get_run_rank() >= rank) {
+      return {};
+    }
+    const std::vector<Address> sample = sample_contacts(*served_view_, random_generator_);
     std::vector<Address> addresses;
-    if (served_view_ && !served_view_->has_ended() && served_job_ && served_job_->run_number < run_number) {
-      for (const Member& member : served_view_->members) {
-        if (served_view_->is_voter(member.id) && !member.process.has_shared_directory) {
-          addresses.push_back(member.process.address);
-        }
+    for (const Member& member : served_view_->members) {
+      const Address& address = member.process.address;
+      if (!member.process.has_shared_directory && address != address_ &&
+          (served_view_->is_voter(member.id) || std::ranges::count(sample, address) > 0)) {
+        addresses.push_back(address);
       }
     }
     return addresses;
@@ -420,6 +434,7 @@ class NodeProcess {
   NextStep serve_run(Session& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
     has_logged_requests_ = end.has_logged_requests;
+    last_writer_address_ = end.last_writer_address;
     remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
       host_.stop_workers();
@@ -486,8 +501,10 @@ class NodeProcess {
         break;
       case SessionEnd::Reason::lacks_input_files:
         host_.map_input_files(end.summary.mapped_files);
-        [[fallthrough]];
+        seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
+        break;
       case SessionEnd::Reason::superseded:
+        announced_run_rank_ = end.summary.run_rank;
         seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
         break;
       case SessionEnd::Reason::signal:
@@ -523,9 +540,8 @@ class NodeProcess {
                                     may_release_replies(document ? &*document : nullptr, run_number));
       return document ? report_result(*document) : ExitCode::success;
     }
-    // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
-    if (role->text && (outcome.state == RunState::finished || !is_shared ||
-                       directory_.read_unchecked_state().run_number <= run_number)) {
+    // R65: a superseded run ends nothing.
+    if (role->text && (!is_shared || directory_.read_unchecked_state().run_number <= run_number)) {
       View view = *end.view;
       view.outcome.text = *role->text;
       ResultDocument result = make_result_document(view, end.job, get_unix_time_ns());
@@ -685,6 +701,8 @@ class NodeProcess {
   bool has_logged_end_ = false;
   bool has_logged_requests_ = false;  ///< In the latest session.
   std::optional<ObservedResult> observed_result_;
+  RunRank announced_run_rank_;  ///< Of the latest run that has announced itself to this process (R130).
+  Address last_writer_address_;
 
   // From the latest run of which this process was a member.
   std::optional<JobDefinition> served_job_;

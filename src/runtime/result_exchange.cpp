@@ -62,7 +62,7 @@ bool ResultExchange::has_tools() const {
 }
 
 void ResultExchange::complete_writer_role(bool is_stored, const ResultDocument* document, bool is_final) {
-  SharedBytes text = document != nullptr && (has_tools() || document->state == RunState::failed)
+  SharedBytes text = document != nullptr && (has_tools() || document->state != RunState::finished)
                          ? SharedBytes(document->text)
                          : SharedBytes();
   const std::scoped_lock lock(mutex_);

@@ -111,6 +111,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       state_(options_.contacts.empty() ? State(Founding{}) : State(Probing{})) {
   prober_.set_contacts(options_.contacts);
   tool_server_.add_superseded_members(options_.superseded_members);
+  tool_server_.set_last_writer_address(options_.last_writer_address);
   if (context.get_settings().has_shared_directory()) {
     run_watch_.emplace(context, options_, context.get_disk_thread(), context.get_lock_thread());
   } else {
@@ -385,11 +386,15 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   transport_.adopt_job_id(source);
   // A process keeps its address in its next run. A node without the directory joins any run first.
   const JobDefinition* job = node_.get_job();
-  const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
+  const RunRank rank =
+      job != nullptr ? job->get_run_rank() : RunRank{.claimed_run_number = options_.run_number};
   const std::uint64_t run_nonce = run_watch_ ? run_watch_->get_run_lock().get_run_nonce() : 0;
-  if ((run_number != 0 && summary->run_number != run_number) ||
+  if (rank == RunRank{} && summary->run_rank < options_.min_run_rank) {
+    return on_other_run(source, *summary, options_.min_run_rank);
+  }
+  if ((rank != RunRank{} && summary->run_rank != rank) ||
       (run_nonce != 0 && summary->run_nonce != run_nonce)) {
-    return on_other_run(source, *summary, run_number);
+    return on_other_run(source, *summary, rank);
   }
   if (is_in_state<Probing, Joining, Serving>() && !are_job_files_mapped(summary->mapped_files)) {
     return end_session(SessionEnd::Reason::lacks_input_files, {}, *summary);
@@ -425,13 +430,12 @@ bool RunSession::is_reported_end(const RunSummary& summary) {
                             {.program = summary.program_fingerprint, .problem = summary.problem_fingerprint});
 }
 
-void RunSession::on_other_run(const Address& source, const RunSummary& summary,
-                              std::uint32_t own_run_number) {
-  if (summary.run_number < own_run_number && !summary.has_directory_member) {
+void RunSession::on_other_run(const Address& source, const RunSummary& summary, RunRank own_rank) {
+  if (summary.run_rank < own_rank && !summary.has_directory_member) {
     tool_server_.add_superseded_members({source});
   }
   prober_.on_reply(source, std::nullopt);
-  if (!run_watch_ && summary.run_number > own_run_number) {
+  if (!run_watch_ && summary.run_rank > own_rank) {
     end_session(SessionEnd::Reason::superseded, {}, summary);
   }
 }
@@ -611,7 +615,7 @@ Time RunSession::poll_lingering_node() {
   if (std::optional<ResultExchange::Completion> completion = result_exchange_.take_completion()) {
     node_.end_result_writer_role(completion->is_stored, completion->is_final);
     if (!completion->document.empty()) {
-      tool_server_.publish_result(std::move(completion->document));
+      tool_server_.publish_result(std::move(completion->document), completion->is_stored);
     }
   }
   const Time next_time = node_.poll();
@@ -699,6 +703,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause, RunSu
                  .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
                  .summary = std::move(summary),
                  .has_logged_requests = snapshot_store_.get_client_log().has_records(),
+                 .last_writer_address = tool_server_.get_last_writer_address(),
                  .liveness = run_watch_ ? run_watch_->make_final_liveness(reason) : RunLiveness{},
                  .remaining_join_time =
                      options_.remaining_join_time ? join_deadline_ - get_monotonic_time() : Duration{}};

@@ -90,7 +90,7 @@ class RunSession final : public Session, private Environment {
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
-  void on_other_run(const Address& source, const RunSummary& summary, std::uint32_t own_run_number);
+  void on_other_run(const Address& source, const RunSummary& summary, RunRank own_rank);
   bool is_reported_end(const RunSummary& summary);
   bool check_directory(const RunSummary& summary);
   void on_view_change(const View& view);

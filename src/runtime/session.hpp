@@ -28,6 +28,8 @@ struct SessionOptions {
   std::optional<Duration> lease;                ///< Of the run, if the contact file names it.
   /// The processes of an earlier run that may continue it without the job directory (R130).
   std::vector<Address> superseded_members;
+  RunRank min_run_rank;         ///< The session joins no earlier run.
+  Address last_writer_address;  ///< SessionEnd::last_writer_address of the previous session.
 };
 
 struct SessionEnd {
@@ -55,6 +57,7 @@ struct SessionEnd {
   JobDefinition job;
   RunSummary summary;
   bool has_logged_requests = false;  ///< The node may hold replies to clients.
+  Address last_writer_address;       ///< Of the latest known member with the job directory. May be empty.
   RunLiveness liveness;
   Duration remaining_join_time{};  ///< The timeout starts again while the run is silent.
 };

@@ -133,7 +133,9 @@ void ToolServer::send_summary(const Address& address) {
   send_reply(address, 0, make_summary());
 }
 
-void ToolServer::publish_result(SharedBytes document) {
+void ToolServer::publish_result(SharedBytes document, bool is_stored) {
+  is_result_stored_ = is_stored && (context_->get_settings().has_shared_directory() ||
+                                    node_->get_view()->find_directory_holder() == nullptr);
   result_document_ = std::move(document);
   on_view_change();
 }
@@ -181,7 +183,7 @@ Time ToolServer::inform_superseded_members(Time now) {
 Time ToolServer::invite_writers(Time now) {
   const ViewPointer view = node_->get_view();
   if (context_->get_settings().has_shared_directory() || node_->get_id() == NodeId::none ||
-      !view->is_voter(node_->get_id()) || view->has_ended() || view->is_private_run) {
+      !view->is_voter(node_->get_id()) || view->has_ended()) {
     return never;
   }
   if (now < invitation_time_) {
@@ -220,11 +222,12 @@ RunSummary ToolServer::make_summary() {
   // Without a quorum, the view may list a writer that has crashed.
   const bool has_writer = context_->get_settings().has_shared_directory() ||
                           (view->find_directory_holder() != nullptr && !node_->lacks_quorum());
-  RunSummary summary{.run_number = job.run_number,
+  RunSummary summary{.run_rank = job.get_run_rank(),
                      .run_nonce = job.get_run_nonce(job.run_number),
                      .run_id = view->run_id,
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_),
+                     .is_result_stored = is_result_stored_,
                      .program_fingerprint = job.fingerprints.program,
                      .problem_fingerprint = job.fingerprints.problem,
                      .has_directory_member = has_writer,

@@ -28,12 +28,16 @@ class ToolServer {
   /// and before the node exits.
   void on_view_change();
 
-  /// The summaries carry a large result or a failure only after this call.
-  void publish_result(SharedBytes document);
+  /// The summaries carry a large result or a failure only after this call. `is_stored` is whether the job
+  /// directory of this node holds `document`.
+  void publish_result(SharedBytes document, bool is_stored);
   [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !waiting_nodes_.empty(); }
 
   /// R130: repeats the summary for these processes of an earlier run, until each has joined or exited.
   void add_superseded_members(const std::vector<Address>& addresses);
+  /// While no member has the job directory, the voters announce their run at this address.
+  void set_last_writer_address(Address address) { last_writer_address_ = std::move(address); }
+  [[nodiscard]] const Address& get_last_writer_address() const { return last_writer_address_; }
   void on_connection_refused(const Address& address) { superseded_members_.erase(address); }
 
   /// Keeps the connections to waiting nodes open, sends the summaries that are due, and returns the time of
@@ -66,6 +70,7 @@ class ToolServer {
   /// reads the run's end from its socket when it resumes, even if every member has exited by then.
   std::set<Address> waiting_nodes_;
   Time keep_alive_time_{};
+  bool is_result_stored_ = false;
   std::set<Address> superseded_members_;
   Backoff notice_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(5)};
   Time notice_time_{};

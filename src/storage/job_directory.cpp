@@ -209,18 +209,15 @@ std::uint32_t find_writer_run_number(const JobDirectory& directory, const Result
     --run;
   }
   const std::uint32_t claimed_run_number = run > 0 ? run : document.run_number;
-  const bool is_successor_refused =
-      state.description && state.description->run_number <= claimed_run_number && state.run_end &&
-      (state.run_end->kind == RunEndKind::blocked || state.run_end->kind == RunEndKind::unreadable);
+  const bool is_successor_refused = state.description &&
+                                    state.description->run_number <= claimed_run_number && state.run_end &&
+                                    state.run_end->is_refusal();
   return is_successor_refused ? state.run_number : claimed_run_number;
 }
 
-/// R65: an answer is right whichever run finds it, but the failure or cancellation of a superseded run ends
-/// nothing.
+/// R65: a superseded run ends nothing. Its answer may lack updates that a later run has acknowledged.
 JobDirectory restrict_result_writer(const JobDirectory& directory, const ResultDocument& document) {
-  return document.state == RunState::finished
-             ? directory
-             : directory.restrict_to_run(find_writer_run_number(directory, document));
+  return directory.restrict_to_run(find_writer_run_number(directory, document));
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -669,7 +666,7 @@ ResultDocument JobDirectory::record_private_result(ResultDocument document,
                                         state.get_fingerprints().job_id.lineage != job_id.lineage;
   if (!has_other_unfinished_job) {
     const auto read_own_result = [&] { return read_private_result(job_id, earlier_fingerprint); };
-    if (document.state == RunState::finished || state.get_fingerprints().job_id != job_id) {
+    if (state.get_fingerprints().job_id != job_id) {
       return write_result(std::move(document), read_own_result);
     }
     try {  // A node with seeds has been given the job's shared directory.
@@ -694,9 +691,18 @@ ResultDocument JobDirectory::write_result(
     }
     return result;
   };
-  std::optional<ResultDocument> existing =
-      write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing,
-                          [this](const auto&... arguments) { return write_job_file(arguments...); });
+  std::optional<ResultDocument> existing;
+  try {
+    existing =
+        write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing,
+                            [this](const auto&... arguments) { return write_job_file(arguments...); });
+  } catch (const SupersededError&) {
+    // A successor that was claimed after the write finds the result, and does not start.
+    existing = read_own_result();
+    if (!existing || existing->state != RunState::finished) {
+      throw;
+    }
+  }
   if (!is_temporary_) {  // The writer of an existing file may have died before this.
     sync_path(path_);
     sync_own_name();

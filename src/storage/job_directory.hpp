@@ -186,7 +186,7 @@ class JobDirectory {
   [[nodiscard]] std::optional<ResultDocument> read_result() const;
 
   /// Writes result.json durably unless read_result() finds one, and returns the document that it then holds.
-  /// Throws std::system_error if job.json describes another job. A failure or a cancellation is written as by
+  /// Throws std::system_error if job.json describes another job, and SupersededError like a write after
   /// restrict_to_run(document.run_number).
   ResultDocument record_result(ResultDocument document) const;
 

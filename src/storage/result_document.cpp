@@ -51,8 +51,11 @@ std::uint64_t parse_checksum(const std::string& text) {
   return checksum;
 }
 
+/// R132. The number of a claimed run suffices for the fence of an answer, which no `lifeline restart`
+/// deletes.
 std::vector<std::uint64_t> get_run_nonces(const RunOutcome& outcome, const JobDefinition& job) {
-  return outcome.state == RunState::finished ? std::vector<std::uint64_t>() : job.run_nonces;
+  return outcome.state == RunState::finished && job.private_run_count == 0 ? std::vector<std::uint64_t>()
+                                                                           : job.run_nonces;
 }
 
 std::vector<std::uint64_t> parse_run_nonces(const nlohmann::ordered_json& document) {

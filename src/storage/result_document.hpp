@@ -27,7 +27,7 @@ struct ResultDocument {
   Fingerprints fingerprints;
   std::uint64_t task_count = 0;
   std::uint32_t run_number = 0;           ///< Of the run that has ended the job.
-  std::vector<std::uint64_t> run_nonces;  ///< See JobDefinition. Empty if `finished`.
+  std::vector<std::uint64_t> run_nonces;  ///< See JobDefinition. Empty if a claimed run has `finished`.
   Epoch epoch = 0;
   std::optional<SolutionSummary> solutions;  ///< Of a finished job with a solution file.
 

@@ -31,7 +31,7 @@ std::vector<Address> sample_members(const View& view, std::mt19937_64& random_ge
 /// A logged reply follows the job's first snapshot (R202).
 bool may_have_answered_client(const View& view) {
   return std::ranges::count(view.shards, ShardKind::objects, &ShardConfig::kind) > 0 &&
-         (view.is_private_run || view.restored_snapshot.id > 0 || view.recovery.saved_snapshot > 0);
+         (view.restored_snapshot.id > 0 || view.recovery.saved_snapshot > 0);
 }
 
 }  // namespace
@@ -39,9 +39,6 @@ bool may_have_answered_client(const View& view) {
 RunEnd make_run_end(const View& view) {
   std::string cause(view.outcome.text.get_view());
   if (!view.outcome.may_continue) {
-    return {.kind = RunEndKind::suspended, .cause = std::move(cause)};
-  }
-  if (view.is_private_run && may_have_answered_client(view)) {
     return {.kind = RunEndKind::suspended, .cause = std::move(cause)};
   }
   return {.kind = view.are_all_leaving() ? RunEndKind::vacated : RunEndKind::restarting,

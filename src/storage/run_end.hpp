@@ -20,6 +20,11 @@ enum class RunEndKind : std::uint8_t {
 struct RunEnd {
   RunEndKind kind = RunEndKind::suspended;
   std::string cause;
+
+  /// Whether the run was claimed, and its founder has refused to start it.
+  [[nodiscard]] bool is_refusal() const {
+    return kind == RunEndKind::blocked || kind == RunEndKind::unreadable;
+  }
 };
 
 /// Requires a view that has ended in a state that is not final.

@@ -53,7 +53,7 @@ SolutionParts locate_parts(JobDefinition job, const std::filesystem::path& job_d
 }  // namespace
 
 SolutionFile::SolutionFile(JobDefinition job, const std::filesystem::path& job_directory)
-    : parts_(locate_parts(std::move(job), job_directory)) {}
+    : is_private_run_(job.private_run_count > 0), parts_(locate_parts(std::move(job), job_directory)) {}
 
 SolutionDigest SolutionFile::open_file(const WrittenSolutions& written) const {
   if (written.run_number != parts_.get_run_number()) {
@@ -103,7 +103,9 @@ std::optional<SolutionDigest> SolutionFile::publish_file(const SolutionDigest& d
 
 void SolutionFile::remove_parts() const {
   parts_.remove_files(parts_.get_run_number() + 1);
-  discard_files(parts_.get_marker_path());
+  if (!is_private_run_) {  // The job directory may still resume the job.
+    discard_files(parts_.get_marker_path());
+  }
 }
 
 void DiskSolutionStore::start_opening(const JobDefinition& job, WrittenSolutions written) {

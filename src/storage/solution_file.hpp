@@ -30,6 +30,7 @@ class SolutionFile {
   void remove_parts() const;
 
  private:
+  bool is_private_run_;
   SolutionParts parts_;
 };
 

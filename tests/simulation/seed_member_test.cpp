@@ -206,13 +206,14 @@ TEST_P(SeedMembers, R204OnlyTheResultInTheSharedDirectoryReleasesAReply) {
   }
 }
 
-TEST_P(SeedMembers, R214RunWithoutAnyDirectoryAnswersClients) {
+TEST_P(SeedMembers, R214RunWithoutAnyDirectoryAnswersNoClient) {
   start_run(1, 60s, {.has_shared_directory = false});
   start_seed_members();
-  create_counters();
-  increment_counters();
+  const CallPointer call = start_call(0, Opcode::create, encode(0L));
+  EXPECT_TRUE(stays_pending(call));
   EXPECT_EQ(get_view().recovery.started_snapshot, 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_TRUE(call->is_done == 0 || call->status == CallStatus::job_ended);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeedMembers, get_scenario_seeds());

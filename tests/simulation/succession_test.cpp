@@ -29,6 +29,21 @@ TEST_P(SuccessionSeeds, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Fixed, SuccessionSeeds, testing::Range<std::uint64_t>(1, 401, seeds_per_test));
 
+class SuccessionSeedMembers : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SuccessionSeedMembers, PassAllChecks) {
+  std::uint64_t private_run_count = 0;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + seeds_per_test; ++seed) {
+    const SuccessionOutcome outcome = simulate_succession({.seed = seed, .has_seed_members = true});
+    EXPECT_EQ(outcome.violation, std::nullopt)
+        << "lifeline-succession-simulator --seed-members --trace events --seed " << seed;
+    private_run_count += outcome.private_run_count;
+  }
+  EXPECT_GT(private_run_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, SuccessionSeedMembers, testing::Range<std::uint64_t>(1, 201, seeds_per_test));
+
 TEST(Succession, SeedDeterminesEveryFileCall) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     std::array<std::ostringstream, 2> traces;
@@ -121,6 +136,12 @@ std::vector<Scenario> list_scenarios() {
                  {{CallKind::link, "result.json"}, FaultKind::pause_of_all}},
        .skipped_calls = CallPattern{CallKind::remove, ".pending-"},
        .expected_property = "stale cancellation"},
+      {.name = "R65AnswerPausesBeforeItsLink",
+       .steps = {{{CallKind::link, "result.json"}, FaultKind::pause_of_all}},
+       .skipped_calls = CallPattern{CallKind::remove, ".pending-"},
+       .expected_property = "stale answer"},
+      {.name = "R65AnswerPausesBeforeItsFence",
+       .steps = {{{CallKind::sync, "result.json"}, FaultKind::pause_of_all}}},
       {.name = "R210RunPausesAndAnswersAgain",
        .steps = {{manifest_rename}, {contacts_rename, FaultKind::pause_of_all}},
        .skipped_calls = CallPattern{CallKind::write, "epoch"},
@@ -147,7 +168,9 @@ class SuccessionMutation : public testing::TestWithParam<Scenario> {};
 
 TEST_P(SuccessionMutation, IsDetected) {
   std::optional<std::string> violation;
-  for (std::uint64_t seed = 1; seed <= 300 && !violation; ++seed) {
+  // A defense can protect several properties.
+  for (std::uint64_t seed = 1;
+       seed <= 300 && !violation.value_or("").starts_with(GetParam().expected_property); ++seed) {
     run_scenario(GetParam(), seed, true, violation);
   }
   EXPECT_THAT(violation, testing::Optional(testing::StartsWith(GetParam().expected_property)));

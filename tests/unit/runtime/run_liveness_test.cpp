@@ -160,7 +160,14 @@ TEST(RunEnd, R214NoRunStartsFromTheRootTasksAfterAClientMayHaveBeenAnswered) {
   EXPECT_EQ(find_private_founder(view), NodeId::none);
   view.restored_snapshot.id = 0;
   view.is_private_run = true;
-  EXPECT_EQ(make_run_end(view).kind, RunEndKind::suspended);
+  EXPECT_EQ(find_private_founder(view), NodeId{1}) << "a private run answers no client";
+  EXPECT_TRUE(is_restarting(view));
+}
+
+TEST(RunRank, R130ClaimedRunSupersedesAllPrivateRunsOfItsPredecessor) {
+  const RunRank private_rank = JobDefinition{.run_number = 4, .private_run_count = 3}.get_run_rank();
+  EXPECT_LT(JobDefinition{.run_number = 1}.get_run_rank(), private_rank);
+  EXPECT_LT(private_rank, JobDefinition{.run_number = 2}.get_run_rank());
 }
 
 }  // namespace
