@@ -8,6 +8,9 @@ target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:li
 # src/launcher/thread_binding.cpp explains this.
 target_link_options(lifeline_library INTERFACE
                     "$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:LINKER:-u,lifeline_disable_thread_binding>")
+# src/launcher/static_initializers.cpp explains these.
+target_link_options(lifeline_library INTERFACE
+                    "LINKER:--wrap=__cxa_guard_acquire,--wrap=__cxa_guard_release,--wrap=__cxa_guard_abort")
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

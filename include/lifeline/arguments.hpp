@@ -38,6 +38,9 @@ struct ArgumentDescription {
 /// The text given for each declared argument, in declaration order. A flag that is present has any text.
 using ArgumentValues = std::vector<std::optional<std::string>>;
 
+/// Throws InputError if `target` is a static variable, which the nodes would not receive.
+void check_argument_target(const void* target);
+
 }  // namespace detail
 
 /// Returns the decimal number that spans all of `text`. Throws InputError unless it is in [minimum, maximum].
@@ -60,7 +63,8 @@ T parse_number(std::string_view text, T minimum = std::numeric_limits<T>::lowest
 /// "-d", "--depth" or "-d,--depth" declares an option, whose target keeps its value if the option is absent.
 ///
 /// Arguments are parsed in declaration order, and only by a process that is given a problem. The message of
-/// an InputError that a parser throws is prefixed with the argument's name.
+/// an InputError that a parser throws is prefixed with the argument's name. Other processes receive only the
+/// problem's fields, so a target or a parser that changes a static variable is refused.
 ///
 /// An option of the problem takes precedence over the runtime's option of that name, which stays available
 /// with a prefix, as in `--lifeline-seed`. `--help`, `--job-dir`, `--workers` and `--default-problem` are
@@ -74,8 +78,8 @@ class Arguments {
   void add(std::string name, std::string help, T& target,
            std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
            std::type_identity_t<T> maximum = std::numeric_limits<T>::max()) {
-    add_parser(std::move(name), std::move(help),
-               [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
+    add_target(std::move(name), std::move(help), target,
+               [=](std::string_view text) { return parse_number(text, minimum, maximum); });
   }
 
   /// The same for a `target` that stays empty if the option is absent.
@@ -83,8 +87,8 @@ class Arguments {
   void add(std::string name, std::string help, std::optional<T>& target,
            std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
            std::type_identity_t<T> maximum = std::numeric_limits<T>::max()) {
-    add_parser(std::move(name), std::move(help),
-               [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
+    add_target(std::move(name), std::move(help), target,
+               [=](std::string_view text) { return parse_number(text, minimum, maximum); });
   }
 
   /// Declares an argument whose text is stored in `target`.
@@ -121,6 +125,14 @@ class Arguments {
   void parse_values(const detail::ArgumentValues& values) const;
 
  private:
+  template <typename Target>
+  void add_target(std::string name, std::string help, Target& target, auto parse_value) {
+    add_parser(std::move(name), std::move(help), [&target, parse_value](std::string_view text) {
+      detail::check_argument_target(&target);
+      target = parse_value(text);
+    });
+  }
+
   std::vector<detail::ArgumentDescription> descriptions_;
   std::vector<Parser> parsers_;
 };

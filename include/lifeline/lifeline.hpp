@@ -42,8 +42,8 @@
 // - The `get_derived_data` of any other class replaces all of its fields. It omits scratch memory and
 //   references to the problem. That of the search or the space also lists the static variables, and the
 //   problem then needs none.
-// - Function pointers are not compared. Neither are `bool` and enum fields outside containers, unless a
-//   declaration returns them. So `make_search` may select code for the processor.
+// - Function pointers are compared by their offsets in the executable or library. A class with a field that
+//   selects code for the processor omits it from its declaration.
 // - Samples of each imported function such as `exp` are compared, unless a declaration includes
 //   lifeline::ignore_math_library. A static executable compares whether the processor has FMA.
 // - Undeclared writes to static variables are found by the symbol table, so a stripped or static executable
@@ -70,9 +70,11 @@ namespace lifeline {
 /// first. A file is identified by its loaded code and data, or for a section above 64 MiB by its GNU build
 /// ID, which must therefore not be a constant.
 ///
-/// `main` may continue afterwards, and may run further jobs that have no worker processes. After `node`, the
-/// program's signal handlers are restored, and its child processes are killed. A task that is still running
-/// continues on its thread: the next call waits for it, and an exit skips the destructors of static objects.
+/// `main` may continue afterwards, and may run further jobs that have no worker processes. The nodes of `run`
+/// and `check` execute `main` up to its first call, so a later one needs the same `Problem` and static
+/// variables. After `node`, the program's signal handlers are restored, and its child processes are killed. A
+/// task that is still running continues on its thread: the next call waits for it, and an exit skips the
+/// destructors of static objects.
 template <typename Problem>
 int run_main(int argc, const char* const* argv) {
   return detail::run_program(detail::make_program<Problem>(), argc, argv);

@@ -10,6 +10,7 @@ lifeline_add_layer(launcher
     node_command.cpp
     problem_options.cpp
     problem_source.cpp
+    process_role.cpp
     program_main.cpp
     replay.cpp
     result_comparison.cpp
@@ -19,5 +20,6 @@ lifeline_add_layer(launcher
     sequential_canceller.cpp
     sequential_solutions.cpp
     shell_words.cpp
+    static_initializers.cpp
     thread_binding.cpp
   DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

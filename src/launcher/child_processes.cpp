@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "launcher/process_role.hpp"
 #include "os/descendants.hpp"
 #include "os/exit_code.hpp"
 #include "os/json_text.hpp"
@@ -23,9 +24,15 @@ namespace {
 
 constexpr int exec_failure_exit_code = 127;
 
+std::vector<char*> make_pointer_array(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
 /// Runs between fork and exec, so it calls only async-signal-safe functions.
 [[noreturn]] void execute_child(pid_t parent_pid, const std::vector<char*>& arguments,
-                                const std::vector<unsigned>& cpus) {
+                                const std::vector<char*>& environment, const std::vector<unsigned>& cpus) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (!cpus.empty()) {
     std::array<cpu_set_t, max_cpu_count / CPU_SETSIZE> mask{};
@@ -35,7 +42,7 @@ constexpr int exec_failure_exit_code = 127;
     ::sched_setaffinity(0, sizeof(mask), mask.data());
   }
   if (::getppid() == parent_pid) {
-    ::execv(arguments.front(), arguments.data());
+    ::execve(arguments.front(), arguments.data(), environment.data());
   }
   ::_exit(exec_failure_exit_code);
 }
@@ -68,12 +75,11 @@ ChildProcesses::~ChildProcesses() {
   kill_children(earlier_pids_);
 }
 
-void ChildProcesses::start_child(NodeInstance instance, std::vector<std::string> arguments,
+void ChildProcesses::start_child(NodeInstance instance, const std::vector<std::string>& arguments,
                                  const std::vector<unsigned>& cpus) {
-  const std::vector<std::string>& command = get_program_command();
-  arguments.insert(arguments.begin(), command.begin(), command.end());
-  std::vector<char*> argument_pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& text) { return text.data(); });
+  ChildCommand command = make_child_command(arguments);
+  const std::vector<char*> argument_pointers = make_pointer_array(command.arguments);
+  const std::vector<char*> environment_pointers = make_pointer_array(command.environment);
   // The child starts with these signals blocked, so one that precedes its handlers is not fatal.
   const sigset_t signals = get_handled_signals();
   const pid_t parent_pid = ::getpid();
@@ -81,7 +87,7 @@ void ChildProcesses::start_child(NodeInstance instance, std::vector<std::string>
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const pid_t pid = ::fork();
   if (pid == 0) {
-    execute_child(parent_pid, argument_pointers, cpus);
+    execute_child(parent_pid, argument_pointers, environment_pointers, cpus);
   }
   const int fork_error = errno;
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);

@@ -45,7 +45,7 @@ class ChildProcesses {
   ChildProcesses& operator=(const ChildProcesses&) = delete;
 
   /// An empty `cpus` leaves the affinity mask as it is.
-  void start_child(NodeInstance instance, std::vector<std::string> arguments,
+  void start_child(NodeInstance instance, const std::vector<std::string>& arguments,
                    const std::vector<unsigned>& cpus);
 
   /// Does nothing unless the instance is running here. `event` is the name in the log.

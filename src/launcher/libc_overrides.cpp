@@ -22,6 +22,7 @@
 #include <new>
 
 #include "os/crash_handler.hpp"
+#include "os/reserved_signals.hpp"
 #include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
@@ -33,8 +34,9 @@ extern "C" [[gnu::weak]] decltype(pthread_create) __pthread_create_2_1;
 /// Defined only in a static executable, in which posix_spawn() loads it.
 extern "C" [[gnu::weak]] decltype(execvpe) __execvpe;
 
-/// Another name of the C library's fopen(), for a static executable.
-extern "C" FILE* _IO_fopen(const char* path, const char* mode);
+/// Another name of the C library's sigaction(), for a static executable.
+extern "C" int __sigaction(int signal_number, const struct sigaction* action,
+                           struct sigaction* previous_action);
 
 extern "C" void lifeline_disable_thread_binding(int argc, char** argv, char** environment);
 
@@ -66,6 +68,15 @@ using ExecFunction = int(const char*, char* const*, char* const*);
 /// static executable, and before their initialization.
 ExecFunction* const library_execve = find_library_function<ExecFunction>("execve");
 ExecFunction* const library_execvpe = find_library_function<ExecFunction>("execvpe");
+auto* const library_sigaction = find_library_function<decltype(__sigaction)>("sigaction");
+
+sighandler_t replace_signal_handler(int signal_number, sighandler_t handler, int flags) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  action.sa_flags = flags;
+  struct sigaction previous_action{};
+  return ::sigaction(signal_number, &action, &previous_action) == 0 ? previous_action.sa_handler : SIG_ERR;
+}
 
 /// Calls `execute` with the null-terminated arguments of execl(), and leaves `list` behind them. It allocates
 /// nothing, since it runs in the child of a fork().
@@ -210,6 +221,25 @@ extern "C" {
       argument, list, [&](char** arguments) { return ::execve(path, arguments, va_arg(list, char**)); });
   va_end(list);
   return result;
+}
+
+// os/reserved_signals.hpp explains these three. The last is signal() in strictly conforming C.
+
+[[gnu::weak]] int sigaction(int signal_number, const struct sigaction* action,
+                            struct sigaction* previous_action) noexcept {
+  if (exchange_reserved_action(signal_number, action, previous_action)) {
+    return 0;
+  }
+  return (library_sigaction != nullptr ? library_sigaction : &__sigaction)(signal_number, action,
+                                                                           previous_action);
+}
+
+[[gnu::weak]] sighandler_t signal(int signal_number, sighandler_t handler) noexcept {
+  return replace_signal_handler(signal_number, handler, SA_RESTART);
+}
+
+[[gnu::weak]] sighandler_t __sysv_signal(int signal_number, sighandler_t handler) noexcept {
+  return replace_signal_handler(signal_number, handler, SA_RESETHAND | SA_NODEFER);
 }
 
 /// SIGKILL has no handler.

@@ -5,8 +5,10 @@
 #include "instances/instance_list.hpp"
 #include "launcher/instance_parser.hpp"
 #include "os/system.hpp"
+#include "processes/process_program.hpp"
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
+#include "program/parser_check.hpp"
 #include "storage/snapshot_catalog.hpp"
 #include "storage/snapshot_files.hpp"
 #include "storage/solution_location.hpp"
@@ -108,13 +110,15 @@ bool has_initial_solution(const Program& program, const ArgumentValues& values) 
 
 void parse_instance_arguments(const Program& program, const std::string& path, const ArgumentValues& values,
                               NodeSettings& settings) {
-  settings.problem = parse_instances(program, path, values);
+  settings.problem = parse_with_static_check(program, [&] { return parse_instances(program, path, values); });
   settings.invocation = make_invocation(program, values);
   settings.invocation.arguments.push_back({.name = std::string(instances_argument_name), .value = path});
 }
 
 void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings) {
-  settings.problem = program.parse_problem(values);
+  const auto parse = [&] { return program.parse_problem(values); };
+  const bool is_parsed_by_all_workers = values.empty() && !needs_worker_processes(program);
+  settings.problem = is_parsed_by_all_workers ? parse() : parse_with_static_check(program, parse);
   settings.invocation = make_invocation(program, values);
   std::string solution_path = read_solution_path(program, *settings.problem);
   const bool has_directory = !settings.job_directory.empty() && settings.is_job_directory_current();

@@ -13,6 +13,7 @@
 #include "launcher/node_command.hpp"
 #include "launcher/problem_options.hpp"
 #include "launcher/problem_source.hpp"
+#include "launcher/process_role.hpp"
 #include "launcher/replay.hpp"
 #include "launcher/rollback_check.hpp"
 #include "launcher/search_check.hpp"
@@ -35,6 +36,7 @@
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
+#include "wire/floating_point_environment.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -129,6 +131,9 @@ class ProgramCommands {
     if (command.get_name() == "replay") {
       failed_task_ = load_failed_task(*program_, JobDirectory(node_.job_directory));
       return ExitCode::success;
+    }
+    if (command.get_name() == "check" || command.get_name() == "run") {
+      require_reproducible_main_call();
     }
     if (command.get_name() == "check") {
       return run_check(check_, *program_, problem_values_,
@@ -447,19 +452,19 @@ class ProgramCommands {
   MachineShare machine_{.base_port = default_base_port};
 };
 
-int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char* const* argv) {
+int run_subcommand(const std::shared_ptr<Program>& program, const std::vector<std::string>& given_words) {
   if (is_template_process()) {
     serve_template(*program);
   }
   const Time start_time = get_monotonic_time();
-  const std::string_view command_name = argc > 1 ? argv[1] : "";
+  const std::string_view command_name = given_words.size() > 1 ? std::string_view(given_words[1]) : "";
   set_single_threaded(!program->is_thread_safe() && command_name != "node");
   if (command_name == "node") {
     install_signal_handlers();
   }
   link_libc_overrides();
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
-  ProgramCommands commands(program, argv[0], start_time);
+  ProgramCommands commands(program, given_words.at(0), start_time);
   const auto run_command = [&commands](const CLI::App& command) {
     check_registered_types();
     // Before the problem's parsers, which run only on some nodes and may load libraries.
@@ -468,12 +473,13 @@ int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char
   };
   const int exit_code = run_reporting_errors([&] {
     const std::vector<std::string> words =
-        remove_runtime_prefixes(commands.add_subcommands(application, command_name), {argv, argv + argc});
+        remove_runtime_prefixes(commands.add_subcommands(application, command_name), given_words);
     std::vector<const char*> word_pointers(words.size());
     std::ranges::transform(words, word_pointers.begin(),
                            [](const std::string& word) { return word.c_str(); });
-    return run_command_line(application, argc, word_pointers.data(), run_command);
+    return run_command_line(application, static_cast<int>(words.size()), word_pointers.data(), run_command);
   });
+  release_signals();
   if (command_name == "node") {
     restore_handled_signals();
   }
@@ -488,16 +494,22 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   // The stack of the main thread cannot be enlarged, but has this much to spare.
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
   count_main_call();
+  exit_if_child_has_served();
   destroy_previous_node();
   record_initial_memory(program.get(), __builtin_frame_address(0));
+  const std::vector<std::string> words = begin_main_call(*program, {argv, argv + argc});
+  if (program->get_template_command().empty()) {
+    set_program_identity(program->get_type_name());
+  }
+  publish_floating_point_environment();
   program = add_instance_support(std::move(program));
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);
   adapt_allocator_to_mapping_limit();
   int exit_code = 0;
-  const auto run_command = [&] { exit_code = run_subcommand(program, argc, argv); };
+  const auto run_command = [&] { exit_code = run_subcommand(program, words); };
   value_size <= max_main_value_size ? run_command() : call_on_new_stack(run_command);
-  return exit_code;
+  return end_main_call(exit_code);
 }
 
 }  // namespace lifeline::detail

@@ -18,6 +18,7 @@
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/parser_check.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/json_members.hpp"
 #include "storage/solution_parts.hpp"
@@ -214,7 +215,7 @@ class SearchCheck {
       values.at(std::ranges::find(arguments, solutions_option, &ArgumentDescription::name) -
                 arguments.begin()) = directory_.get_path() / "solutions";
     }
-    problem_ = program_.parse_problem(values);
+    problem_ = parse_with_static_check(program_, [&] { return program_.parse_problem(values); });
   }
 
   [[nodiscard]] SolutionDigest take_solution_digest(const std::string& name) const {

@@ -19,6 +19,7 @@ lifeline_add_layer(os
     process_setup.cpp
     program_fingerprint.cpp
     reclaim_delay.cpp
+    reserved_signals.cpp
     signals.cpp
     static_variables.cpp
     system.cpp

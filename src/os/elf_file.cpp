@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <span>
 #include <system_error>
 
 #include "os/files.hpp"
@@ -21,6 +22,22 @@ std::vector<dl_phdr_info> list_loaded_objects() {
       },
       &objects);
   return objects;
+}
+
+std::optional<std::uintptr_t> find_image_offset(std::uintptr_t address) {
+  const int is_found = ::dl_iterate_phdr(
+      [](dl_phdr_info* object, std::size_t /*size*/, void* argument) {
+        std::uintptr_t& value = *static_cast<std::uintptr_t*>(argument);
+        for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (segment.p_type == PT_LOAD && value - object->dlpi_addr - segment.p_vaddr < segment.p_memsz) {
+            value -= object->dlpi_addr;
+            return 1;
+          }
+        }
+        return 0;
+      },
+      &address);
+  return is_found != 0 ? std::optional(address) : std::nullopt;
 }
 
 template <typename Record>
@@ -93,6 +110,19 @@ std::vector<std::string> ElfFile::list_imported_symbols() const {
     }
   });
   return names;
+}
+
+std::vector<ElfFile::Variable> ElfFile::list_data_sections() const {
+  std::vector<Variable> data_sections;
+  const std::size_t names_offset =
+      header_.e_shstrndx < sections_.size() ? sections_[header_.e_shstrndx].sh_offset : 0;
+  for (const auto& section : sections_) {
+    const BytesView tail = get_tail(names_offset + section.sh_name);
+    if (const BytesView name = tail.substr(0, tail.find('\0')); name == ".data" || name == ".bss") {
+      data_sections.push_back({.address = section.sh_addr, .size = section.sh_size});
+    }
+  }
+  return data_sections;
 }
 
 std::vector<ElfFile::Variable> ElfFile::list_writable_variables() const {

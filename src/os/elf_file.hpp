@@ -15,6 +15,9 @@ namespace lifeline::detail {
 /// Returns the executable, whose name is empty, and then its shared libraries.
 std::vector<dl_phdr_info> list_loaded_objects();
 
+/// Returns the distance of `address` from the load address of the executable or library that contains it.
+std::optional<std::uintptr_t> find_image_offset(std::uintptr_t address);
+
 /// An executable or a shared library, mapped for reading. What lies past the end of the file reads as empty.
 class ElfFile {
  public:
@@ -45,6 +48,9 @@ class ElfFile {
 
   /// In a stripped file, it omits those that are not exported.
   [[nodiscard]] std::vector<Variable> list_writable_variables() const;
+
+  /// Returns `.data` and `.bss`, as if each were one variable without a name.
+  [[nodiscard]] std::vector<Variable> list_data_sections() const;
 
  private:
   /// Calls `visit(table, symbol)` for each entry of the tables of `table_type`.

@@ -123,11 +123,20 @@ std::string compute_program_fingerprint(bool may_use_threads) {
   return fingerprint;
 }
 
+std::string& get_program_identity() {
+  static auto* const identity = new std::string();  // A task may outlive `main`.
+  return *identity;
+}
+
 }  // namespace
 
-const std::string& get_program_fingerprint(bool may_use_threads) {
-  static const std::string fingerprint = compute_program_fingerprint(may_use_threads);
-  return fingerprint;
+void set_program_identity(std::string identity) {
+  get_program_identity() = std::move(identity);
+}
+
+std::string get_program_fingerprint(bool may_use_threads) {
+  static const auto* const fingerprint = new std::string(compute_program_fingerprint(may_use_threads));
+  return compute_fingerprint(*fingerprint + get_program_identity());
 }
 
 std::vector<ProgramObject> open_program_objects() {

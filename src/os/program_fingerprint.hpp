@@ -8,10 +8,14 @@
 
 namespace lifeline::detail {
 
-/// Returns the fingerprint of the executable and of the shared libraries that are loaded at the first call.
-/// It omits the platform's libraries, and those named in the variable LIFELINE_IGNORED_LIBRARIES.
-/// Threads shorten the first call, but a process that has ever had one pays for locks in `malloc`.
-const std::string& get_program_fingerprint(bool may_use_threads = false);
+/// Tells apart the searches that one build can run. It is not thread-safe.
+void set_program_identity(std::string identity);
+
+/// Returns the fingerprint of that identity, of the executable, and of the shared libraries that are loaded
+/// at the first call. It omits the platform's libraries, and those named in the variable
+/// LIFELINE_IGNORED_LIBRARIES. Threads shorten the first call, but a process that has ever had one pays for
+/// locks in `malloc`.
+std::string get_program_fingerprint(bool may_use_threads = false);
 
 /// Returns the symbols that the files of that fingerprint import, and that the user's plug-ins do.
 std::set<std::string> list_imported_symbols();

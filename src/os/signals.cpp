@@ -13,14 +13,27 @@
 #include <thread>
 #include <vector>
 
+#include "os/reserved_signals.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {
 
+// A launcher forwards its interrupt by these two signals, which no solver library catches.
+int get_forwarded_interrupt_signal() {
+  return SIGRTMAX - 1;
+}
+
+int get_time_limit_signal() {
+  return SIGRTMAX - 2;
+}
+
 std::vector<int> list_handled_signals() {
-  std::vector<int> signals{SIGTERM, SIGUSR1, SIGINT};
-  if (struct sigaction action{}; ::sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+  std::vector<int> signals{SIGTERM, SIGUSR1, SIGINT, get_forwarded_interrupt_signal(),
+                           get_time_limit_signal()};
+  if (struct sigaction action{};
+      exchange_reserved_action(SIGHUP, nullptr, nullptr) ||
+      (::sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN)) {
     signals.push_back(SIGHUP);
   }
   return signals;
@@ -28,9 +41,6 @@ std::vector<int> list_handled_signals() {
 
 /// One request can arrive as several signals: `timeout` signals its child, and then its process group.
 constexpr Duration min_interrupt_interval = std::chrono::milliseconds(250);
-
-/// The value of a queued signal that forwards the expiry of the time limit.
-constexpr int time_limit_tag = 1;
 
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
@@ -61,7 +71,10 @@ void restore_child_signals() {
 
 void on_signal(int signal_number) {
   const int saved_errno = errno;
-  if (signal_number == SIGINT || signal_number == SIGHUP) {
+  if (signal_number == get_time_limit_signal()) {
+    is_time_limit_reached = true;
+  }
+  if (signal_number == SIGINT || signal_number == SIGHUP || signal_number >= SIGRTMIN) {
     const Time now = get_monotonic_time();
     last_interrupt_time = now;
     if (Time first_time = never; first_interrupt_time.compare_exchange_strong(first_time, now) ||
@@ -79,11 +92,10 @@ void on_signal(int signal_number) {
 
 void install_handler(int signal_number) {
   struct sigaction action{};
-  action.sa_sigaction = [](int number, siginfo_t* info, void* /*context*/) {
-    if (info != nullptr && info->si_code == SI_QUEUE && info->si_value.sival_int == time_limit_tag) {
-      is_time_limit_reached = true;
+  action.sa_sigaction = [](int number, siginfo_t* info, void* context) {
+    if (!forward_own_signal(number, info, context)) {
+      on_signal(number);
     }
-    on_signal(number);
   };
   action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NOCLDSTOP;
   replace_signal_action(signal_number, action);
@@ -108,6 +120,7 @@ void replace_signal_action(int signal_number, const struct sigaction& action) {
   [[maybe_unused]] static const int registration =
       ::pthread_atfork(block_signals, unblock_signals, restore_child_signals);
   std::optional<struct sigaction>& original_action = original_actions.at(signal_number);
+  release_signal(signal_number);
   if (!original_action) {
     ::sigaction(signal_number, nullptr, &original_action.emplace());
   }
@@ -116,6 +129,7 @@ void replace_signal_action(int signal_number, const struct sigaction& action) {
 
 void restore_signal_action(int signal_number) {
   if (const std::optional<struct sigaction>& action = original_actions[signal_number]) {
+    release_signal(signal_number);
     ::sigaction(signal_number, &*action, nullptr);
   }
 }
@@ -147,8 +161,17 @@ void install_signal_handlers() {
   notice_time = never;
   first_interrupt_time = never;
   last_interrupt_time = Time::min();
-  std::ranges::for_each(list_handled_signals(), install_handler);
+  for (const int signal_number : list_handled_signals()) {
+    install_handler(signal_number);
+    reserve_signal(signal_number);
+  }
   disarm_write_signals();
+}
+
+void release_signals() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    release_signal(signal_number);
+  }
 }
 
 void install_child_signal_handler() {
@@ -170,8 +193,7 @@ unsigned get_interrupt_count() {
 void set_time_limit(Time deadline) {
   std::thread([deadline] {
     std::this_thread::sleep_for(deadline - get_monotonic_time());
-    is_time_limit_reached = true;
-    on_signal(SIGHUP);
+    on_signal(get_time_limit_signal());
   }).detach();
 }
 
@@ -180,11 +202,9 @@ bool has_reached_time_limit() {
 }
 
 void send_signal(pid_t pid, int signal_number) {
-  if (signal_number == SIGINT && is_time_limit_reached) {
-    ::sigqueue(pid, signal_number, {.sival_int = time_limit_tag});
-  } else {
-    ::kill(pid, signal_number);
-  }
+  const int interrupt_signal =
+      is_time_limit_reached ? get_time_limit_signal() : get_forwarded_interrupt_signal();
+  ::kill(pid, signal_number == SIGINT ? interrupt_signal : signal_number);
 }
 
 Time get_notice_time() {

@@ -7,7 +7,7 @@
 
 namespace lifeline::detail {
 
-/// SIGTERM, SIGUSR1, SIGINT, and SIGHUP unless it is ignored, as under nohup.
+/// SIGTERM, SIGUSR1, SIGINT, those of send_signal(), and SIGHUP unless it is ignored, as under nohup.
 sigset_t get_handled_signals();
 
 /// Like sigaction(), but a forked child has the previous action again.
@@ -22,9 +22,12 @@ void restore_signal_actions();
 /// Makes a closed pipe or RLIMIT_FSIZE fail the write, in place of ending the process.
 void disarm_write_signals();
 
-/// Handles and unblocks get_handled_signals(), and calls disarm_write_signals(). Forgets earlier signals.
-/// Precedes all calls below.
+/// Handles, reserves and unblocks get_handled_signals(), and calls disarm_write_signals(). Forgets earlier
+/// signals. Precedes all calls below.
 void install_signal_handlers();
+
+/// Lets the program replace those handlers again.
+void release_signals();
 
 /// Makes the exit of a child process a notification too.
 void install_child_signal_handler();
@@ -41,7 +44,8 @@ void set_time_limit(Time deadline);
 bool has_reached_time_limit();
 inline constexpr const char* time_limit_cause = "--time-limit-s has expired";
 
-/// Like kill(). After the time limit, a SIGINT makes has_reached_time_limit() true in its receiver too.
+/// Like kill(), for a process of this program. A SIGINT travels as a real-time signal, and counts like a
+/// SIGHUP. After the time limit, it makes has_reached_time_limit() true in its receiver too.
 void send_signal(pid_t pid, int signal_number);
 
 /// The monotonic time of the first request to leave, or `never`.

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/core/demangle.hpp>
 #include <cctype>
+#include <iostream>
 #include <map>
 #include <string_view>
 #include <unordered_set>
@@ -89,6 +90,32 @@ bool is_constant(const ElfFile::Variable& variable) {
   return variable.name.starts_with("_ZT");
 }
 
+/// Returns the parts of the data sections that are neither exported variables nor standard streams.
+std::vector<ElfFile::Variable> list_unnamed_variables(const ProgramObject& executable) {
+  const ElfFile& file = executable.file;
+  std::vector<ElfFile::Variable> named_variables = file.list_writable_variables();
+  const auto add_streams = [&](const auto&... streams) {
+    (named_variables.push_back(
+         {.address = get_address(&streams) - executable.load_address, .size = sizeof(streams)}),
+     ...);
+  };
+  add_streams(std::cin, std::cout, std::cerr, std::clog);
+  std::ranges::sort(named_variables, {}, &ElfFile::Variable::address);
+  std::vector<ElfFile::Variable> gaps;
+  for (const ElfFile::Variable& section : file.list_data_sections()) {
+    std::uintptr_t begin = section.address;
+    const std::uintptr_t end = begin + section.size;
+    for (const ElfFile::Variable& variable : named_variables) {
+      if (!variable.is_thread_local && begin <= variable.address && variable.address < end) {
+        gaps.push_back({.address = begin, .size = variable.address - begin});
+        begin = std::min(end, variable.address + variable.size);
+      }
+    }
+    gaps.push_back({.address = begin, .size = end - begin});
+  }
+  return gaps;
+}
+
 }  // namespace
 
 /// Follows the words of the variables, and of each block that those lead to.
@@ -122,8 +149,13 @@ class StaticVariables::BlockCollector {
 
  private:
   static void visit_words(BytesView memory, const auto& visit) {
-    for (std::size_t end = sizeof(std::uintptr_t); end <= memory.size(); end += sizeof(std::uintptr_t)) {
-      visit(load_word(get_address(memory.data()) + end - sizeof(std::uintptr_t)));
+    constexpr std::size_t word_size = sizeof(std::uintptr_t);
+    const std::uintptr_t begin = get_address(memory.data());
+    for (std::uintptr_t address = (begin + word_size - 1) / word_size * word_size;
+         address + word_size <= begin + memory.size(); address += word_size) {
+      if (const std::uintptr_t word = load_word(address); word != 0) {
+        visit(word);
+      }
     }
   }
 
@@ -132,7 +164,8 @@ class StaticVariables::BlockCollector {
     const bool is_stack = InitialMemory::find_stack(get_address(region.memory.data())).has_value();
     std::optional<BytesView> previous_block;
     visit_words(region.memory, [&](std::uintptr_t address) {
-      if (const auto block = is_stack ? std::nullopt : heap_.find_block(address)) {
+      // Without names, the runtime's variables lead to its later blocks.
+      if (const auto block = is_stack || !values_->has_names_ ? std::nullopt : heap_.find_block(address)) {
         add_block(region, previous_block = block);
       } else if (!previous_block || address - get_address(previous_block->data()) > previous_block->size()) {
         // It is not the end of a vector, which the next block would follow.
@@ -166,13 +199,22 @@ class StaticVariables::BlockCollector {
 };
 
 std::optional<StaticVariables> StaticVariables::record_values() {
+  return record_objects(false);
+}
+
+std::optional<StaticVariables> StaticVariables::record_values_or_sections() {
+  return record_objects(true);
+}
+
+std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sections) {
   StaticVariables values;
   if (has_sanitizer()) {
     return values;
   }
   const std::vector<ProgramObject> objects = open_program_objects();
-  if (const ElfFile& executable = objects.front().file;
-      !executable.has_symbol_table() || executable.list_imported_symbols().empty()) {
+  const ElfFile& executable = objects.front().file;
+  values.has_names_ = executable.has_symbol_table();
+  if ((!values.has_names_ && !accepts_sections) || executable.list_imported_symbols().empty()) {
     return std::nullopt;
   }
   for (const ProgramObject& object : objects) {
@@ -183,14 +225,35 @@ std::optional<StaticVariables> StaticVariables::record_values() {
           variable.is_thread_local ? get_address(object.thread_block) : object.load_address;
       if ((base != 0 || !variable.is_thread_local) && !is_constant(variable) &&
           !is_archive_variable(variable, follows_program) && !is_runtime_variable(variable.name)) {
-        const BytesView memory = view_memory(base + variable.address, variable.size);
-        values.variables_.push_back({values.symbols_.size(), memory, hash_bytes(memory)});
-        values.symbols_.push_back(variable);
+        values.add_variable(variable, base);
       }
     }
   }
-  BlockCollector(values).collect_blocks();
+  if (!values.has_names_) {
+    for (const ElfFile::Variable& variable : list_unnamed_variables(objects.front())) {
+      values.add_variable(variable, objects.front().load_address);
+    }
+  }
+  values.update_values();
   return values;
+}
+
+void StaticVariables::add_variable(const ElfFile::Variable& variable, std::uintptr_t base_address) {
+  variables_.push_back({symbols_.size(), view_memory(base_address + variable.address, variable.size)});
+  symbols_.push_back(variable);
+}
+
+void StaticVariables::update_values() {
+  if (variables_.empty()) {
+    return;
+  }
+  blocks_.clear();
+  BlockCollector(*this).collect_blocks();
+  // Last, since sections include the variables that the calls above initialize.
+  std::ignore = is_mapped(variables_.front().memory);
+  for (Region& variable : variables_) {
+    variable.hash = hash_bytes(variable.memory);
+  }
 }
 
 std::optional<std::string> StaticVariables::find_changed_variable() const {
@@ -216,6 +279,9 @@ std::optional<std::string> StaticVariables::find_unverifiable_variable() const {
 
 std::string StaticVariables::describe_variable(std::size_t index) const {
   const ElfFile::Variable& symbol = symbols_[index];
+  if (symbol.name.empty()) {
+    return "a static variable of this stripped executable";
+  }
   const std::string name = boost::core::demangle(symbol.name.c_str());
   return symbol.is_thread_local
              ? fmt::format("the thread_local variable `{}`, of which each worker has its own,", name)

@@ -17,6 +17,16 @@ class StaticVariables {
   /// Returns nothing if the executable has no symbol table, or contains the C library.
   static std::optional<StaticVariables> record_values();
 
+  /// The same, but in a stripped executable it records the data sections, which include the runtime's own
+  /// variables. Those are only comparable while none of the runtime's threads is running.
+  static std::optional<StaticVariables> record_values_or_sections();
+
+  /// False if this holds sections.
+  [[nodiscard]] bool has_names() const { return has_names_; }
+
+  /// Records the same variables again.
+  void update_values();
+
   /// Describes a variable whose bytes have changed since record_values(), as "the static variable `x`". Only
   /// the thread that has recorded the values may call it.
   [[nodiscard]] std::optional<std::string> find_changed_variable() const;
@@ -32,12 +42,15 @@ class StaticVariables {
   };
   class BlockCollector;
 
+  static std::optional<StaticVariables> record_objects(bool accepts_sections);
+  void add_variable(const ElfFile::Variable& variable, std::uintptr_t base_address);
   [[nodiscard]] std::string describe_variable(std::size_t index) const;
 
   std::vector<ElfFile::Variable> symbols_;
   std::vector<Region> variables_;
   std::vector<Region> blocks_;
   std::optional<std::size_t> unverifiable_index_;
+  bool has_names_ = true;
 };
 
 }  // namespace lifeline::detail

@@ -124,6 +124,15 @@ std::string get_default_failure_domain() {
   return separator == std::string::npos ? "" : topology_address.substr(0, separator);
 }
 
+std::vector<std::string> read_own_command_line() {
+  std::vector<std::string> words;
+  const std::string text = read_file("/proc/self/cmdline");
+  for (std::size_t offset = 0; offset < text.size(); offset += words.back().size() + 1) {
+    words.emplace_back(text.c_str() + offset);
+  }
+  return words;
+}
+
 std::filesystem::path get_executable_path() {
   return std::filesystem::read_symlink(executable_link);
 }

@@ -55,6 +55,9 @@ std::string get_slurm_job_name();
 
 std::filesystem::path get_executable_path();
 
+/// Returns the arguments with which this process was executed.
+std::vector<std::string> read_own_command_line();
+
 /// Returns 32 hexadecimal digits.
 std::string compute_fingerprint(BytesView bytes);
 

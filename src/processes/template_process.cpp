@@ -35,15 +35,6 @@ constexpr Duration fork_retry_delay = 250ms;
 
 std::atomic<unsigned> main_call_count = 0;
 
-std::vector<std::string> read_own_command_line() {
-  std::vector<std::string> words;
-  const std::string text = read_file("/proc/self/cmdline");
-  for (std::size_t offset = 0; offset < text.size(); offset += words.back().size() + 1) {
-    words.emplace_back(text.c_str() + offset);
-  }
-  return words;
-}
-
 /// The process starts with the node's signals blocked, so one that precedes its handlers is not fatal. It has
 /// `socket` under the number `socket_number`.
 pid_t spawn_command(const char* path, std::vector<std::string> words, int socket, int socket_number) {

@@ -9,6 +9,7 @@ lifeline_add_layer(program
     local_keys.cpp
     mapped_files.cpp
     merge_duration.cpp
+    parser_check.cpp
     repeating_program.cpp
     result_encoding.cpp
     sequential.cpp

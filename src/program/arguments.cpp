@@ -1,4 +1,5 @@
 #include "lifeline/arguments.hpp"
+#include "os/elf_file.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
 #include "program/parsed_files.hpp"
@@ -30,12 +31,21 @@ std::vector<detail::MappedFileInfo> detail::take_parsed_files() {
   return std::exchange(parsed_files, {});
 }
 
+void detail::check_argument_target(const void* target) {
+  if (find_image_offset(reinterpret_cast<std::uintptr_t>(target))) {
+    throw InputError(
+        "the target of this argument is a static variable, which the nodes do not receive; make it a field "
+        "of "
+        "the problem");
+  }
+}
+
 void Arguments::add(std::string name, std::string help, std::string& target) {
-  add_parser(std::move(name), std::move(help), [&target](std::string_view text) { target = text; });
+  add_target(std::move(name), std::move(help), target, [](std::string_view text) { return text; });
 }
 
 void Arguments::add_flag(std::string name, std::string help, bool& target) {
-  add_parser(std::move(name), std::move(help), [&target](std::string_view /*text*/) { target = true; });
+  add_target(std::move(name), std::move(help), target, [](std::string_view /*text*/) { return true; });
   descriptions_.back().is_flag = true;
 }
 

@@ -5,14 +5,17 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cfenv>
 #include <cstring>
 
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/program.hpp"
+#include "os/elf_file.hpp"
 #include "os/math_fingerprint.hpp"
 #include "os/static_variables.hpp"
 #include "program/instance_verification.hpp"
 #include "program/single_thread.hpp"
+#include "wire/floating_point_environment.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -43,6 +46,19 @@ std::variant<StaticVariables, std::string> record_static_variables() {
                        *variable);
   }
   return std::move(*variables);
+}
+
+/// Calls `make_search`, and gives all user code the floating-point environment that it leaves.
+void call_and_publish_environment(const std::function<void()>& make_search, ProblemRole role) {
+  adopt_floating_point_environment();
+  const int rounding_mode = std::fegetround();
+  make_search();
+  if (role != ProblemRole::instance) {
+    publish_floating_point_environment();
+  } else if (std::fegetround() != rounding_mode) {
+    std::fesetround(rounding_mode);
+    throw InputError("--instances: `make_search` must select the same rounding mode for all instances");
+  }
 }
 
 }  // namespace
@@ -89,17 +105,22 @@ void call_with_static_check(const std::function<void()>& make_search, StaticDecl
     current_verification->begin_verification();
   }
   if (role != ProblemRole::job || declaration != StaticDeclaration::absent) {
-    return make_search();
+    return call_and_publish_environment(make_search, role);
   }
   const auto values = record_static_variables();
   if (const auto* const cause = std::get_if<std::string>(&values)) {
     require_static_declaration(*cause);
   }
-  make_search();
+  const int rounding_mode = std::fegetround();
+  call_and_publish_environment(make_search, role);
   if (const auto variable = std::get<StaticVariables>(values).find_changed_variable()) {
     require_static_declaration(fmt::format("{} has changed during `make_search`", *variable));
   }
-  has_passed_static_check = true;
+  has_passed_static_check = std::fegetround() == rounding_mode;
+}
+
+void prepare_user_thread() {
+  adopt_floating_point_environment();
 }
 
 bool has_excluded_static_writes() {
@@ -114,6 +135,10 @@ bool has_excluded_static_writes() {
 
 void DerivedDataHasher::add_bytes(BytesView bytes) {
   add_word(hash_bytes(bytes));
+}
+
+void DerivedDataHasher::add_function(std::uintptr_t address) {
+  add_word(find_image_offset(address).value_or(0));
 }
 
 void DerivedDataHasher::check_pointer(const volatile void* pointer) const {

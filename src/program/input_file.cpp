@@ -4,14 +4,19 @@
 
 #include "lifeline/arguments.hpp"
 #include "program/mapped_files.hpp"
+#include "program/parser_check.hpp"
 
 namespace lifeline {
 
 void Arguments::add(std::string name, std::string help, InputFile& target) {
-  Parser parse_path = [name, &target](std::string_view path) {
-    target.set_file(&detail::map_input_file(name, std::string(path)));
+  const auto map_file = [name](std::string_view path) {
+    InputFile file;
+    detail::suspend_parser_check();  // An exception ends the check.
+    file.set_file(&detail::map_input_file(name, std::string(path)));
+    detail::resume_parser_check();
+    return file;
   };
-  add_parser(std::move(name), std::move(help), std::move(parse_path));
+  add_target(std::move(name), std::move(help), target, map_file);
 }
 
 std::string InputFile::get_path() const {

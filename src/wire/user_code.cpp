@@ -1,5 +1,6 @@
 #include "wire/user_code.hpp"
 
+#include "wire/floating_point_environment.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -29,6 +30,7 @@ bool is_network_thread() {
 UserCodeScope::UserCodeScope() {
   check_invariant(!is_network_thread(), "the network thread runs no user code");
   get_thread_role().is_user_code = true;
+  adopt_floating_point_environment();
 }
 
 ThreadRole& get_thread_role() {

@@ -56,7 +56,12 @@ struct StaticOrder {
   }
 };
 
-enum class Kernel : std::uint8_t { plain, fused };
+/// Depends on the node, as if on its processor.
+struct Kernel {
+  bool is_fused = false;
+
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+};
 
 struct DerivedProblem;
 
@@ -72,7 +77,8 @@ struct RankSum {
   };
 
   const DerivedProblem* problem = nullptr;
-  Kernel kernel = Kernel::plain;  ///< Depends on the node, as if on its processor.
+  Kernel kernel;
+  bool flag = false;
   std::variant<std::vector<std::uint32_t>, PrivateOrder, GlobalOrder, StaticOrder> order;
 
   [[nodiscard]] static Task make_root() { return {}; }
@@ -85,14 +91,16 @@ struct DerivedProblem {
   std::string finish_path;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("source", "vector, robust, environment, private, global, declared, static or task", source);
+    arguments.add("source", "vector, robust, environment, flag, private, global, declared, static or task",
+                  source);
     arguments.add("finish", "Tasks are slow until this file exists", finish_path);
   }
 
   [[nodiscard]] RankSum make_search() const {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
     const bool has_tunables = std::getenv("GLIBC_TUNABLES") != nullptr;
-    RankSum search{.problem = this, .kernel = has_tunables ? Kernel::plain : Kernel::fused};
+    RankSum search{
+        .problem = this, .kernel = {.is_fused = !has_tunables}, .flag = source == "flag" && has_tunables};
     const bool uses_environment = source == "environment" || source == "private" || source == "global";
     std::vector<std::uint32_t> order = make_order(source != "vector");
     std::swap(order.front(), order[uses_environment && has_tunables ? 1 : 0]);

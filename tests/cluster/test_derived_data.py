@@ -35,7 +35,7 @@ def assert_refused(node):
     assert not node.read_events("joined")
 
 
-@pytest.mark.parametrize("source", ["vector", "environment", "private", "global", "static"])
+@pytest.mark.parametrize("source", ["vector", "environment", "flag", "private", "global", "static"])
 def test_joiner_with_other_data_is_refused(cluster, source):
     start_job(cluster, source)
     joiner = start_node_without_fma(cluster)

@@ -40,6 +40,9 @@ enum class StaticDeclaration : std::uint8_t {
 void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
                             ProblemRole role);
 
+/// Gives the calling thread the floating-point environment that `make_search` has left.
+void prepare_user_thread();
+
 /// Zeroes the stack below the caller, so that the fields that `make_search` leaves uninitialized in a search
 /// of `search_size` bytes are equal on all nodes.
 void zero_stack(std::size_t search_size);
@@ -51,6 +54,9 @@ class DerivedDataHasher {
 
   void add_word(std::uint64_t word) { hash_ = mix_hash(hash_ + ++word_count_, word); }
   void add_bytes(BytesView bytes);
+
+  /// Adds the function's offset in its executable or library, which is equal on all nodes.
+  void add_function(std::uintptr_t address);
 
   /// Throws InputError unless `pointer` is null or points into the problem object.
   void check_pointer(const volatile void* pointer) const;
@@ -111,6 +117,7 @@ enum class Listing : std::uint8_t {
   skeleton,
   nothing,
   pointer,
+  function,
   word,
   optional,
   variant,
@@ -129,7 +136,7 @@ consteval Listing get_listing() {  // NOLINT(readability-function-cognitive-comp
   } else if constexpr (std::is_empty_v<T> && !TupleLike<T>) {
     return Listing::nothing;
   } else if constexpr (std::is_pointer_v<T>) {
-    return std::is_function_v<std::remove_pointer_t<T>> ? Listing::nothing : Listing::pointer;
+    return std::is_function_v<std::remove_pointer_t<T>> ? Listing::function : Listing::pointer;
   } else if constexpr ((std::is_arithmetic_v<T> || std::is_enum_v<T>) && sizeof(T) <= sizeof(std::uint64_t)) {
     return Listing::word;
   } else if constexpr (is_specialization<T, std::optional>) {
@@ -203,38 +210,34 @@ constexpr auto find_unlistable_type() {
   }
 }
 
-/// Unless `IsElement` of a container or a declaration, flags and enums are taken to select code for the
-/// processor.
-template <bool IsElement = false, typename T>
+template <typename T>
 void hash_derived_data(DerivedDataHasher& hasher,
                        const T& value) {  // NOLINT(*-cognitive-complexity): a table.
   constexpr Listing listing = get_listing<T>();
   [[maybe_unused]] const auto hash_parts = [&](const auto&... parts) {
-    (hash_derived_data<IsElement>(hasher, parts), ...);
+    (hash_derived_data(hasher, parts), ...);
   };
   if constexpr (std::is_same_v<T, IgnoreMathLibrary>) {
     hasher.omit_math_library();
   } else if constexpr (listing == Listing::declaration) {
-    hash_derived_data<true>(hasher, value.get_derived_data());
+    hash_derived_data(hasher, value.get_derived_data());
   } else if constexpr (listing == Listing::skeleton) {
     hash_parts(value.tie_parts());
   } else if constexpr (listing == Listing::pointer) {
     hasher.check_pointer(value);
+  } else if constexpr (listing == Listing::function) {
+    hasher.add_function(reinterpret_cast<std::uintptr_t>(value));
   } else if constexpr (listing == Listing::word) {
-    if (IsElement || !(std::is_enum_v<T> || std::is_same_v<T, bool>)) {
-      std::uint64_t word = 0;
-      std::memcpy(&word, &value, sizeof(T));
-      hasher.add_word(word);
-    }
+    std::uint64_t word = 0;
+    std::memcpy(&word, &value, sizeof(T));
+    hasher.add_word(word);
   } else if constexpr (listing == Listing::optional) {
     hasher.add_word(value.has_value());
     if (value) {
       hash_parts(*value);
     }
   } else if constexpr (listing == Listing::variant) {
-    if (IsElement) {
-      hasher.add_word(value.index());
-    }
+    hasher.add_word(value.index());
     std::visit(hash_parts, value);
   } else if constexpr (listing == Listing::tuple) {
     std::apply(hash_parts, value);
@@ -246,7 +249,7 @@ void hash_derived_data(DerivedDataHasher& hasher,
                         std::ranges::size(value) * sizeof(Element)});
     } else {
       for (const Element& element : value) {
-        hash_derived_data<true>(hasher, element);
+        hash_derived_data(hasher, element);
       }
     }
   } else if constexpr (listing == Listing::fields) {

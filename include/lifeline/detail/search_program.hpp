@@ -443,6 +443,7 @@ class SearchProgram final : public Program,
                                                     WorkerService* service) const override {
     return std::visit(
         [&]<typename Search>(const Search& search) -> std::unique_ptr<WorkerBag> {
+          prepare_user_thread();
           if (SearchPhases<Search>::is_set_up(phase)) {
             return make_set_up_bag([&search, phase, service] {
               const auto set_up = [&] { return SearchPhases<Search>::run_set_up(search, phase, service); };

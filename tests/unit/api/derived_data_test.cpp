@@ -39,19 +39,28 @@ struct Listed {
   std::mt19937 generator{1};  // NOLINT(cert-msc51-cpp, cert-msc32-c)
 };
 
-TEST(DerivedData, HashCoversEveryValueButThoseThatSelectCode) {
+TEST(DerivedData, HashCoversEveryValue) {
   const auto compute_changed_hash = [](const std::function<void(Listed&)>& change) {
     Listed listed;
     change(listed);
     return compute_hash(listed);
   };
   const std::uint64_t hash = compute_hash(Listed());
-  EXPECT_EQ(compute_changed_hash([](Listed& listed) { listed.kernel = Kernel::vector; }), hash);
-  EXPECT_EQ(compute_changed_hash([](Listed& listed) { listed.function = [](int) { return 0; }; }), hash);
+  EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.kernel = Kernel::vector; }), hash);
+  EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.function = [](int) { return 0; }; }), hash);
   EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.moves[0].column = 3; }), hash);
   EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.moves[0].kind = Kernel::vector; }), hash);
   EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.weights["a"].reset(); }), hash);
   EXPECT_NE(compute_changed_hash([](Listed& listed) { listed.generator.discard(1); }), hash);
+}
+
+TEST(DerivedData, HashTellsFlagsFunctionsAndAlternativesApart) {
+  EXPECT_NE(compute_hash(true), compute_hash(false));
+  int (*const first)(int) = [](int value) { return value + 1; };
+  int (*const second)(int) = [](int value) { return value + 2; };
+  EXPECT_NE(compute_hash(first), compute_hash(second));
+  using Alternatives = std::variant<int, unsigned>;
+  EXPECT_NE(compute_hash(Alternatives(1)), compute_hash(Alternatives(1U)));
 }
 
 struct NoDefault {

@@ -1,0 +1,57 @@
+# What a C++ node lacks of the user's process
+
+## The problem
+
+A node receives the encoded problem, and runs `main` and `make_search` again. Everything else that the user's process had was lost without an error: what a parser wrote to a global
+variable, an option that `main` took for itself, the problem's type, the rounding mode. Comparing the nodes cannot show that, because they all lack it alike.
+
+## Writes of parsers
+
+| Option | Outcome |
+|---|---|
+| Nodes parse again | Not built. It would make such programs right, but the problem would have to carry the arguments and files, which changes the identity of every stored job. A parser that opens a file by itself would also run on machines that lack it. |
+| Fork the nodes from the launcher | Not built. It helps only `run`, and loses the threads of `main`. |
+| Refuse a target outside the problem object | Too strict: an element of a vector that the problem owns is outside it. A target inside the executable or a library is refused, which needs no symbols and works under sanitizers. |
+| **Hash the static variables before and after the parsers** | Chosen. It reuses the test of `make_search`, with the heap blocks that the variables own. |
+
+That test alone would refuse `static const std::regex pattern(...)` in a parser, which is ordinary and right: a node initializes it at its own first call. Exempting all of a function's static variables would miss a
+singleton that the parser fills after its construction. So the linker wraps `__cxa_guard_acquire` and `__cxa_guard_release`: the check compares before an initializer, and records again after it.
+
+A stripped executable has no list of variables. Parsing has no runtime threads beside it, so the check there hashes `.data` and `.bss` whole, less the exported variables, and follows pointers only into blocks that existed before `run_main`.
+
+It still misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
+
+## The role of a node
+
+A node learned its role from `argv`, so a `main` that built its own arguments started launchers without end, and one that removed its own option gave the nodes none.
+The node's arguments now travel in its environment, valid only for a direct child of the launcher.
+
+| Command line of a node | Outcome |
+|---|---|
+| Always `node ...` | `main` loses its own options, and computes another result. |
+| Always the launcher's | `ps` cannot tell nodes from launchers, and a `main` that prepares files unless it sees `node` would do so in every node. |
+| **The launcher's, unless `main` has passed on its own unchanged** | Chosen. A `main` with options of its own must change `argv`, since the parser rejects unknown words. |
+
+A node serves in its first call of `run_main`. Replaying the earlier calls of a sweep would repeat what `main` does between them, such as appending to a summary. So a later `run` is accepted only with the first call's type and
+static variables. That admits a sweep over arguments, and refuses one over a global variable by its name.
+
+## Signals
+
+The launcher forwards a time limit or an interrupt by a real-time signal. That does not cover Ctrl-C or a workload manager, which signal the node directly.
+
+| Option | Outcome |
+|---|---|
+| Discard the tasks that ran during an interrupt | A node whose handler is replaced does not learn of the signal at all. |
+| Block the signals in all threads, and read them from a descriptor | Child processes inherit the mask, and the threads of `main` do not have it. |
+| **Replace `sigaction` and `signal`, so that user code cannot take these signals** | Chosen. A library's handler still gets what the process raises itself, as a watchdog thread does. |
+
+An extension module cannot replace the C library's functions, so a solver in a Python worker can still catch a SIGTERM that is sent to every process of a job.
+
+## Flags, enums and function pointers in derived data
+
+They were exempt, so that `make_search` could select code for the processor. A flag that is read from a file was then not compared. They now count, like a variant's index, and a class that selects a kernel omits that field from its declaration.
+
+## What `main` reads
+
+A file or a variable of the environment that `main` copies into a global variable is still not compared between machines. Hashing the static variables at `run_main` would show it, but would equally refuse a global start time
+or a seeded generator, and pointers differ between processes. Wrapping `fopen` and `getenv` [refused equal nodes](declared-derived-data.md).

@@ -1,0 +1,23 @@
+// Nodes receive the encoded problem and do not parse, so they lack whatever else a parser or `validate` has
+// changed (journal/state-outside-the-problem.md).
+#pragma once
+
+#include <functional>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the result of `parse`, which runs the parsers of `program`. Throws InputError if they have changed
+/// a static variable or the rounding mode.
+Bytes parse_with_static_check(const Program& program, const std::function<Bytes()>& parse);
+
+/// Throws InputError if a static variable has changed since the first parse_with_static_check() of this
+/// process, or if that is unknown.
+void require_initial_static_variables();
+
+/// Between these two calls, which may nest, the calling thread's writes are not those of a parser.
+void suspend_parser_check();
+void resume_parser_check();
+
+}  // namespace lifeline::detail

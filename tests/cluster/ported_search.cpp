@@ -1,0 +1,197 @@
+// A recursion that was ported with its habits: global variables, a `main` of its own, and a library with
+// process-wide state. The variable MAIN_FORM selects the form of `main`.
+#include <atomic>
+#include <cfenv>
+#include <chrono>
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <lifeline/lifeline.hpp>
+#include <map>
+#include <regex>
+#include <sstream>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// NOLINTBEGIN(*-avoid-non-const-global-variables, cert-err58-cpp)
+long global_weight = 0;
+bool global_flag = false;
+std::vector<long> global_weights(64);
+std::vector<long> appended_weights;
+std::atomic<bool> is_solver_interrupted = false;
+// NOLINTEND(*-avoid-non-const-global-variables, cert-err58-cpp)
+
+std::vector<long>& get_singleton() {
+  static std::vector<long> weights;
+  return weights;
+}
+
+long sum_static_weights() {
+  return global_weight + (global_flag ? 1 : 0) + global_weights.back() + std::ssize(appended_weights) +
+         std::ssize(get_singleton());
+}
+
+/// Stands for a solver that catches the signals to end early. Returns 1 unless it has been interrupted.
+long run_solver(std::string_view library) {
+  const auto interrupt = [](int /*signal_number*/) { is_solver_interrupted = true; };
+  is_solver_interrupted = false;
+  struct sigaction action{};
+  action.sa_handler = interrupt;
+  struct sigaction previous_action{};
+  ::sigaction(SIGINT, &action, &previous_action);
+  const auto previous_handler = std::signal(SIGTERM, interrupt);
+  if (library == "raising") {
+    std::ignore = std::raise(SIGINT);
+    return is_solver_interrupted ? 1 : 0;
+  }
+  if (library == "resetting") {
+    std::ignore = std::signal(SIGINT, SIG_DFL);
+  }
+  std::ofstream("solving") << '\n';
+  while (!is_solver_interrupted && !std::filesystem::exists("finish")) {
+    std::this_thread::sleep_for(5ms);
+  }
+  ::sigaction(SIGINT, &previous_action, nullptr);
+  std::ignore = std::signal(SIGTERM, previous_handler);
+  return is_solver_interrupted ? 0 : 1;
+}
+
+long count_upward_roundings() {
+  const volatile double divisor = 3;
+  const volatile double quotient = 1 / divisor;
+  return static_cast<long double>(quotient) * 3 >= 1 ? 1 : 0;
+}
+
+template <int ChildCount>
+struct LeafSum {
+  using Task = int;  ///< The height of the subtree.
+  using Result = long;
+
+  int height;
+  long weight;
+  std::string library;
+
+  [[nodiscard]] Task make_root() const { return height; }
+
+  void execute(Task task, lifeline::Context<LeafSum>& context) const {
+    if (task == 0) {
+      const bool has_solver = !library.empty() && library != "rounding";
+      return context.add(has_solver ? run_solver(library)
+                                    : weight + sum_static_weights() + count_upward_roundings());
+    }
+    for (int index = 0; index < ChildCount; ++index) {
+      context.spawn(task - 1);
+    }
+  }
+};
+
+template <int ChildCount>
+struct Problem {
+  int height = 0;
+  long weight = 0;
+  std::string storage;
+  std::string library;
+  std::string weight_path;
+  lifeline::InputFile file;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "The height of the tree", height);
+    arguments.add("--global", "A weight in a global variable", global_weight);
+    arguments.add_flag("--global-flag", "Adds 1 to the weight", global_flag);
+    arguments.add("--library", "restoring, resetting, raising or rounding", library);
+    arguments.add("--weight-path", "A file that `make_search` reads", weight_path);
+    arguments.add("--file", "A file that is only mapped", file);
+    arguments.add_file("--storage", "A file that names where the weight 1 goes",
+                       [this](std::string_view text) { parse_storage(std::string(text)); });
+  }
+
+  void parse_storage(const std::string& text) {
+    static const std::regex name_pattern("[a-z_]+");
+    static const std::map<std::string, long> weights{{"field", 1}};
+    std::istringstream stream(text);
+    std::getline(stream, storage);
+    std::clog << "the storage is " << storage << ' ' << 1.5 << '\n';
+    if (!std::regex_match(storage, name_pattern)) {
+      throw lifeline::InputError("expected a name");
+    }
+    if (weights.contains(storage)) {
+      weight = weights.at(storage);
+    } else if (storage == "scalar") {
+      global_weight = 1;
+    } else if (storage == "element") {
+      global_weights.back() = 1;
+    } else if (storage == "appended") {
+      appended_weights.push_back(1);
+    } else if (storage == "singleton") {
+      get_singleton().push_back(1);
+    } else if (storage == "rounding") {
+      std::fesetround(FE_UPWARD);
+    }
+    [[maybe_unused]] static const std::string late_constant(100, ' ');
+  }
+
+  void validate() const {
+    if (storage == "validate") {
+      global_weight = 1;
+    }
+  }
+
+  [[nodiscard]] LeafSum<ChildCount> make_search() const {
+    LeafSum<ChildCount> search{.height = height, .weight = weight, .library = library};
+    if (!weight_path.empty()) {
+      std::ifstream(weight_path) >> search.weight;
+    }
+    if (library == "rounding") {
+      std::fesetround(FE_UPWARD);
+    }
+    return search;
+  }
+
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+};
+
+int run_fixed_job(const char* program, const char* height) {
+  const std::array arguments{program, "run", "--nodes", "2", "--workers", "1", height};
+  return lifeline::run_main<Problem<2>>(static_cast<int>(arguments.size()), arguments.data());
+}
+
+/// Bounds the chain of processes if nodes become launchers.
+bool is_nested_too_deeply() {
+  // NOLINTBEGIN(concurrency-mt-unsafe)
+  const char* const text = std::getenv("NESTING");
+  const std::string nesting = std::string(text != nullptr ? text : "") + '+';
+  ::setenv("NESTING", nesting.c_str(), 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  return nesting.size() > 3;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const char* const variable = std::getenv("MAIN_FORM");  // NOLINT(concurrency-mt-unsafe)
+  const std::string_view form = variable != nullptr ? variable : "";
+  if (is_nested_too_deeply()) {
+    return 3;
+  }
+  if (form == "sweep" || form == "global_sweep") {
+    global_weight = 1;
+    const int exit_code = run_fixed_job(argv[0], "4");
+    std::cout << "between the jobs\n" << std::flush;
+    global_weight = form == "sweep" ? 1 : 2;
+    return exit_code != 0 ? exit_code : run_fixed_job(argv[0], "5");
+  }
+  if (form == "own_option" && argc > 2 && std::string_view(argv[argc - 2]) == "--own") {
+    global_weight = std::stol(argv[argc - 1]);
+    argc -= 2;
+  }
+  const int exit_code = lifeline::run_main<Problem<2>>(argc, argv);
+  return form == "two_types" && exit_code == 0 ? lifeline::run_main<Problem<3>>(argc, argv) : exit_code;
+}

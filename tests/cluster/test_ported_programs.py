@@ -1,0 +1,134 @@
+"""Nodes have what the user's process had, or the job is refused."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from processes import BIN_DIRECTORY, wait_until
+
+PROGRAM = "ported-search"
+RUN = ["run", "--nodes", 2, "--workers", 1]
+
+
+@pytest.fixture(autouse=True)
+def select_search(cluster):
+    cluster.program = PROGRAM
+
+
+@pytest.fixture(name="program", params=["with symbols", "stripped"])
+def select_executable(request, cluster):
+    if request.param == "with symbols":
+        return PROGRAM
+    path = cluster.directory / "stripped"
+    subprocess.run(["strip", "-o", path, BIN_DIRECTORY / PROGRAM], check=True)
+    return str(path)
+
+
+def write_file(cluster, name, text):
+    (cluster.directory / name).write_text(text)
+    return cluster.directory / name
+
+
+def assert_output(process, expected_output):
+    process.assert_exit_code(0)
+    assert process.read_stdout() == expected_output
+
+
+def assert_refusal(process, exit_code, cause, earlier_output=""):
+    process.assert_exit_code(exit_code)
+    assert cause in process.read_stderr()
+    assert process.read_stdout() == earlier_output
+
+
+@pytest.mark.parametrize("storage", ["scalar", "element", "appended", "singleton", "validate"])
+def test_parser_that_changes_a_static_variable_is_refused(cluster, program, storage):
+    process = cluster.run_process(program, *RUN, 4, "--storage", write_file(cluster, "storage", storage))
+    assert_refusal(process, 2, "has changed in a parser of the arguments or in `validate`")
+
+
+@pytest.mark.parametrize("command", [["sequential"], ["check"], ["node", "--job-dir", "job"]])
+def test_every_command_names_the_variable_of_a_parser(cluster, command):
+    process = cluster.run_process(PROGRAM, *command, 4, "--storage", write_file(cluster, "storage", "scalar"))
+    assert_refusal(process, 2, "global_weight` has changed")
+
+
+def test_parser_of_an_instance_is_checked(cluster):
+    write_file(cluster, "storage", "scalar")
+    instances = write_file(cluster, "instances", "3\n4 --storage storage\n")
+    process = cluster.run_process(PROGRAM, *RUN, "--instances", instances)
+    assert_refusal(process, 2, "global_weight` has changed")
+
+
+@pytest.mark.parametrize("option", [["--global", 1], ["--global-flag"]])
+def test_static_target_of_an_argument_is_refused(cluster, program, option):
+    assert_refusal(cluster.run_process(program, *RUN, 4, *option), 2, f"{option[0]}: the target")
+
+
+def test_parser_may_use_static_constants_streams_and_mapped_files(cluster, program):
+    path = write_file(cluster, "storage", "field\n")
+    assert_output(cluster.run_process(program, *RUN, 4, "--file", path, "--storage", path), "16\n")
+
+
+def test_parser_that_changes_the_rounding_mode_is_refused(cluster):
+    process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", write_file(cluster, "storage", "rounding"))
+    assert_refusal(process, 2, "rounding mode")
+
+
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+def test_tasks_have_the_rounding_mode_of_make_search(cluster, monkeypatch, has_worker_processes):
+    if has_worker_processes:
+        monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    command = [PROGRAM, "run", "--workers", 3, 20]
+    assert_output(cluster.run_process(*command), "0\n")
+    assert_output(cluster.run_process(*command, "--library", "rounding"), f"{2**20}\n")
+
+
+def test_main_with_fixed_arguments_runs_each_job_once(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "sweep")
+    assert_output(cluster.run_process(PROGRAM), "16\nbetween the jobs\n32\n")
+
+
+def test_later_job_is_refused_if_main_has_changed_a_static_variable(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "global_sweep")
+    assert_refusal(cluster.run_process(PROGRAM), 2, "global_weight` has changed", "16\nbetween the jobs\n")
+
+
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+def test_nodes_get_the_option_that_main_takes_for_itself(cluster, monkeypatch, has_worker_processes):
+    if has_worker_processes:
+        monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    monkeypatch.setenv("MAIN_FORM", "own_option")
+    assert_output(cluster.run_process(PROGRAM, *RUN, 4, "--own", 3), "48\n")
+
+
+@pytest.mark.parametrize(
+    ("command", "exit_code", "cause"),
+    [(RUN, 2, "another problem type"), (["node", "--job-dir", "job"], 1, "different program")],
+)
+def test_second_problem_type_does_not_get_the_first_result(cluster, monkeypatch, command, exit_code, cause):
+    monkeypatch.setenv("MAIN_FORM", "two_types")
+    arguments = [4, "--weight-path", write_file(cluster, "weight", "1")]
+    assert_output(cluster.run_process(PROGRAM, "sequential", *arguments), "16\n81\n")
+    assert_refusal(cluster.run_process(PROGRAM, *command, *arguments), exit_code, cause, "16\n")
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("library", ["restoring", "resetting"])
+@pytest.mark.parametrize("stop", ["time limit", "Ctrl-C", "notice"])
+def test_solver_that_catches_signals_neither_ends_early_nor_prevents_a_suspension(cluster, library, stop):
+    command = [PROGRAM, "run", "--workers", 1, "--job-dir", "job", "--leave-timeout-ms", 2000, 1]
+    command += ["--library", library]
+    launcher = cluster.start_process(*command, *(["--time-limit-s", 2] if stop == "time limit" else []))
+    if stop != "time limit":
+        wait_until((cluster.directory / "solving").exists, "the start of the solver")
+        os.killpg(launcher.pid, signal.SIGINT if stop == "Ctrl-C" else signal.SIGTERM)
+    launcher.assert_exit_code(75)
+    assert "was ended by signal" not in launcher.read_stderr()
+    (cluster.directory / "finish").touch()
+    assert_output(cluster.run_process(*command), "2\n")
+
+
+def test_solver_gets_the_signal_that_it_raises(cluster):
+    assert_output(cluster.run_process(PROGRAM, "run", "--workers", 1, 2, "--library", "raising"), "4\n")
