@@ -25,7 +25,12 @@ std::optional<Duration> get_start_timeout(const std::optional<RunContacts>& cont
 
 WriteTest run_write_test(const JobDirectory& directory, std::uint32_t run_number) {
   try {
-    check_write_access(directory.get_run_path(run_number));
+    const std::filesystem::path run_path = directory.get_run_path(run_number);
+    // An NFS 3 client can list a run, and still cache its absence until the job directory changes again.
+    if (!has_shared_file(run_path)) {
+      sync_path(directory.get_path());
+    }
+    check_write_access(run_path);
     return {};
   } catch (const std::system_error& error) {
     return {.error = error.what()};

@@ -44,6 +44,10 @@ TEST_P(SuccessionSeedMembers, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Fixed, SuccessionSeedMembers, testing::Range<std::uint64_t>(1, 201, seeds_per_test));
 
+TEST(Succession, NodeThatCachesTheAbsenceOfAListedRunFoundsTheNext) {
+  EXPECT_EQ(simulate_succession({.seed = 17100815, .has_seed_members = true}).violation, std::nullopt);
+}
+
 TEST(Succession, SeedDeterminesEveryFileCall) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     std::array<std::ostringstream, 2> traces;
