@@ -31,7 +31,8 @@ ContactProber::ContactProber(Transport& transport, Address own_address, bool is_
       random_generator_(generate_random_number()),
       backoff_(first_request_interval, max_request_interval) {}
 
-void ContactProber::set_contacts(const std::vector<Address>& addresses) {
+void ContactProber::set_contacts(std::vector<Address> addresses) {
+  addresses.insert(addresses.end(), seeds_.begin(), seeds_.end());
   std::map<Address, ContactState> contacts;
   for (const Address& address : addresses) {
     const auto known = contacts_.find(address);
@@ -74,7 +75,7 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
   // The member's sample is newer than the contacts, and lets a joiner outlive its seeds.
   std::vector<Address> addresses = summary->contacts;
   addresses.push_back(source);
-  set_contacts(addresses);
+  set_contacts(std::move(addresses));
   contacts_[source] = ContactState::member;
   // A member at this node's own interface address can reach it, so two handshakes are saved.
   const bool is_same_host = is_address_local_ && parse_address(source).value_or(HostAndPort{}).host ==

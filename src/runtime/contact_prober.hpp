@@ -27,7 +27,9 @@ class ContactProber {
   /// For a process without the job directory: each contact that it asks will tell it how the run has ended.
   void subscribe_to_end() { is_subscribing_ = true; }
 
-  void set_contacts(const std::vector<Address>& addresses);
+  /// These stay contacts, since the members that a summary lists may all crash.
+  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
+  void set_contacts(std::vector<Address> addresses);
 
   /// Sends the request that is due, and returns the time of the next call.
   Time poll(Time now);
@@ -65,6 +67,7 @@ class ContactProber {
   MemberHandler on_member_;
   std::function<void()> on_change_;
   std::mt19937_64 random_generator_;
+  std::vector<Address> seeds_;
   std::map<Address, ContactState> contacts_;
   std::vector<Address> request_queue_;  ///< The rest of the current pass over the contacts.
   Backoff backoff_;

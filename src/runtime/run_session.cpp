@@ -116,6 +116,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
     run_watch_.emplace(context, options_, context.get_disk_thread(), context.get_lock_thread());
   } else {
     prober_.subscribe_to_end();
+    prober_.set_seeds(context.get_settings().seeds);
   }
   publish_membership(nullptr, {});
   context.set_identity(NodeId::none, 0);

@@ -189,3 +189,17 @@ def test_work_survives_the_replacement_of_all_members_during_make_search(cluster
         assert "from snapshot" in writer.wait_for_event("restarted")["detail"]
     cluster.wait_for_members([writer, joiner])
     cluster.kill_processes()
+
+
+def test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash(cluster, seed_address):
+    cluster.program = "saturating-search"
+    founder = cluster.start_node("--default-problem", worker_count=0)
+    founder.wait_for_event("founded")
+    (cluster.directory / "block").touch()
+    (joiner,) = start_seed_members(cluster, founder.get_address(), 1, "--seed", seed_address)
+    wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
+    cluster.kill_nodes([founder])
+    (cluster.directory / "block").unlink()
+    successor = cluster.start_node("--listen", seed_address, worker_count=0)
+    cluster.wait_for_members([successor, joiner], timeout_s=30)
+    cluster.kill_processes()
