@@ -107,6 +107,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Shared libraries in the program's fingerprint](program-fingerprint.md)
 - [Mapped input files](input-files.md)
 - [Long tasks](long-tasks.md)
+- [Stopping without losing work](stopping.md)
 - [Child processes, and tasks that outlast a notice](child-processes.md)
 - [Crashes of user code, and `replay`](user-code-crashes.md)
 - [Tasks that exhaust a node's memory](memory-exhaustion.md)

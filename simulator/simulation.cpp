@@ -11,8 +11,8 @@ std::string get_name(RunStatus status) {
 Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, SimulationOptions options)
     : cluster_(std::move(settings), directory),
       faults_(cluster_, options.respects_budget),
-      membership_checker_(cluster_, faults_),
-      shard_checker_(cluster_) {
+      shard_checker_(cluster_),
+      membership_checker_(cluster_, faults_, options.checks_shards ? &shard_checker_ : nullptr) {
   // The checkers precede the fault injector, so that an error exit is not counted as an injected fault.
   cluster_.add_observer(membership_checker_);
   if (options.checks_deadlines) {

@@ -63,8 +63,8 @@ class Simulation {
   std::optional<ObjectChecker> object_checker_;
   Cluster cluster_;
   FaultInjector faults_;
-  MembershipChecker membership_checker_;
   ShardChecker shard_checker_;
+  MembershipChecker membership_checker_;
   BoundChecker bound_checker_{cluster_};
   std::optional<LivenessChecker> liveness_checker_;
   std::optional<LossChecker> loss_checker_;

@@ -125,20 +125,22 @@ class Context : public TaskEnvironment<Search> {
     return *result_;
   }
 
-  /// True while other workers lack work, once the node has its notice, and once this task's result would be
-  /// discarded. A long task should then spawn its remainder, in several parts if it can, and return. After a
-  /// split that leaves a single task, idle workers count again only after a delay that doubles each time.
-  /// Costs three loads, and is always false under `sequential`.
+  /// True while other workers lack work, once is_leaving() is, and once this task's result would be
+  /// discarded. It also becomes true at a checkpoint, once the task has run since its first call for 0.5 s,
+  /// and for 10 times as long as before that call. A long task should then spawn its remainder, in several
+  /// parts if it can, and return. After a split that leaves a single task, idle workers count again only
+  /// after a delay that doubles each time. Costs four loads, and is always false under `sequential`.
   [[nodiscard]] bool should_split() const {
-    return storage_->condition.should_split(storage_->control->split_backoff);
+    return storage_->condition.should_split(storage_->control->split_policy);
   }
 
-  /// True once the node has its notice, or is removed as a straggler.
+  /// True once the node has its notice or is removed as a straggler, and while the job is being suspended.
   [[nodiscard]] bool is_leaving() const { return storage_->condition.is_leaving(); }
 
   /// Once the node has its notice: the time by which this task must have returned, or it is repeated. That is
-  /// 5 s before the end of `--leave-timeout-ms`, but after at least half and at most three quarters of it. An
-  /// exception on a leaving node does not fail the job: the task runs again elsewhere.
+  /// 5 s before the end of `--leave-timeout-ms`, but after at least half and at most three quarters of it. In
+  /// a suspension it is 1 s after its start. An exception while is_leaving() does not fail the job: the task
+  /// runs again.
   [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_leave_deadline() const {
     return storage_->condition.get_leave_deadline();
   }

@@ -185,7 +185,7 @@ class BagContext : public TaskEnvironment<Search> {
   }
 
   // These are as in Context. should_yield() is true after finish(), and once the node has its notice.
-  [[nodiscard]] bool should_split() const { return condition_.should_split(control_->split_backoff); }
+  [[nodiscard]] bool should_split() const { return condition_.should_split(control_->split_policy); }
   [[nodiscard]] bool is_leaving() const { return condition_.is_leaving(); }
   [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_leave_deadline() const {
     return condition_.get_leave_deadline();

@@ -96,6 +96,27 @@ void MembershipChecker::check_large_value(const View& view, const std::optional<
   }
 }
 
+// After a finish, the timing decides which tasks commit. The result has exactly those, which the statistics
+// count independently of it.
+void MembershipChecker::check_result(const View& view) const {
+  const Workload& workload = cluster_->get_settings().workload;
+  std::string expected = workload.get_expected_result();
+  std::uint64_t task_count = workload.count_tasks();
+  if (view.is_round_finished) {
+    check_property(shards_ != nullptr, "exact result", "a finished round needs the ShardChecker");
+    const TaskSum completed = shards_->sum_completed_tasks();
+    expected = workload.get_expected_result(completed);
+    task_count -= workload.phase_task_counts.back() + workload.get_keyed_tasks().get_size() - completed.count;
+  }
+  const ValueHandle result{.inline_bytes = view.outcome.text, .id = view.outcome.result_id};
+  check_property(result == ValueStore().add_value(SharedBytes(expected)).get_handle(), "exact result",
+                 "the result is {}, expected {:.100}",
+                 result.id ? "a large value" : view.outcome.text.get_view(), expected);
+  check_property(view.outcome.statistics.task_count == task_count, "exact result",
+                 "the statistics count {} tasks, and the result {}", view.outcome.statistics.task_count,
+                 task_count);
+}
+
 void MembershipChecker::check_outcome(const View& view) const {
   const bool is_budget_exceeded = faults_->get_budget().is_exceeded();
   const BytesView text = view.outcome.text.get_view();
@@ -103,20 +124,8 @@ void MembershipChecker::check_outcome(const View& view) const {
   switch (view.outcome.state) {
     case RunState::running:
       return;
-    case RunState::finished: {
-      if (view.is_round_finished) {
-        return;  // The timing decides which other tasks count.
-      }
-      const std::string expected = cluster_->get_settings().workload.get_expected_result();
-      const ValueHandle result{.inline_bytes = view.outcome.text, .id = view.outcome.result_id};
-      check_property(result == ValueStore().add_value(SharedBytes(expected)).get_handle(), "exact result",
-                     "the result is {}, expected {:.100}", result.id ? "a large value" : text, expected);
-      const std::uint64_t task_count = cluster_->get_settings().workload.count_tasks();
-      check_property(view.outcome.statistics.task_count == task_count, "exact result",
-                     "the statistics count {} tasks, expected {}", view.outcome.statistics.task_count,
-                     task_count);
-      return;
-    }
+    case RunState::finished:
+      return check_result(view);
     case RunState::lost:
       is_justified = std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
         return shard.is_unloaded ? shard.id == cluster_->get_directory().get_damaged_shard()

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "checkers/shard_checker.hpp"
 #include "faults/fault_injector.hpp"
 
 namespace lifeline::detail::simulator {
@@ -12,7 +13,9 @@ namespace lifeline::detail::simulator {
 /// justify every eviction, every error exit and every outcome other than the exact result.
 class MembershipChecker final : public Observer {
  public:
-  MembershipChecker(Cluster& cluster, const FaultInjector& faults) : cluster_(&cluster), faults_(&faults) {}
+  /// `shards` may be null unless a task finishes a round.
+  MembershipChecker(Cluster& cluster, const FaultInjector& faults, const ShardChecker* shards)
+      : cluster_(&cluster), faults_(&faults), shards_(shards) {}
 
   void on_view(const View& view) override;
   void on_branch(const Process& process, std::string_view branch) override;
@@ -23,6 +26,7 @@ class MembershipChecker final : public Observer {
   void check_redundancy(const View& view, const ShardConfig& shard) const;
   void check_evictions(const View& view);
   void check_large_value(const View& view, const std::optional<ValueId>& id) const;
+  void check_result(const View& view) const;
   void check_outcome(const View& view) const;
 
   /// True if at least half of the voters of `view` have ended or are impaired.
@@ -30,6 +34,7 @@ class MembershipChecker final : public Observer {
 
   Cluster* cluster_;
   const FaultInjector* faults_;
+  const ShardChecker* shards_;
   View previous_view_;
   std::set<std::uint32_t> unannounced_stragglers_;  ///< Process indices.
   std::set<std::uint32_t> checked_stragglers_;      ///< Indices of the processes that have had a verdict.

@@ -95,7 +95,7 @@ void ShardChecker::on_view(const View& view) {
   starting_shard_ = view.starting_shard;
 }
 
-TaskSum ShardChecker::check_committed_states(std::string_view property) {
+TaskSum ShardChecker::check_committed_states(std::string_view property) const {
   return check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_,
                             starting_shard_, property);
 }

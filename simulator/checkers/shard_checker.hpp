@@ -26,6 +26,9 @@ class ShardChecker final : public Observer {
     return committed_states_.at(shard);
   }
 
+  /// The completed tasks of the current phase, in committed state.
+  [[nodiscard]] TaskSum sum_completed_tasks() const { return check_committed_states("conservation"); }
+
  private:
   /// The states in which one replica was seen, from about the commit index on.
   struct ReplicaHistory {
@@ -42,7 +45,7 @@ class ShardChecker final : public Observer {
   void record_state(const Process& process, ShardId shard, const Replica& replica, ReplicaHistory& history);
   void advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
                                LogIndex commit_index);
-  TaskSum check_committed_states(std::string_view property);
+  TaskSum check_committed_states(std::string_view property) const;
   void remove_deleted_shards(const View& view);
   void check_durability(const ShardConfig& config);
   [[nodiscard]] const ReplicaHistory* find_history(NodeId node, ShardId shard) const;

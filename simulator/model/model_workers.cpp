@@ -113,6 +113,11 @@ void ModelWorkers::stop() {
   request_publication();
 }
 
+void ModelWorkers::restart() {
+  is_stopped_ = false;
+  schedule_wakeup();
+}
+
 WorkerLoad ModelWorkers::get_load() const {
   return {.busy_worker_count = chunk_pool_.get_held_count(),
           .running_worker_count = chunk_pool_.get_held_count(),
@@ -234,6 +239,8 @@ void ModelWorkers::start_chunk(std::uint32_t worker_index) {
   const BytesView bytes = chunk_pool_.take_chunk(worker_index).bytes.get_view();
   const std::vector<TaskRange> ranges = list_chunk_tasks(*context_->workload, bytes, phase_index_);
   start_bag(workers_[worker_index], ranges.empty() ? TaskRange() : ranges.front(), get_time());
+  BytesView bag_bytes = bytes;
+  workers_[worker_index].held_result = decode_task_sum(take_chunk_result(bag_bytes));
   if (ranges.size() > 1) {
     Publication publication{.held_chunk = make_chunk(ranges.front())};
     for (const TaskRange range : ranges | std::views::drop(1)) {
@@ -267,10 +274,11 @@ void ModelWorkers::publish_bag(Worker& worker) {
   context_->executed_task_count += completed.get_size();
   context_->last_task_time = std::max(context_->last_task_time, task_boundary_time);
   unpublished_worker_count_ -= worker.must_publish ? 1 : 0;
-  worker = {};
+  TaskSum result = std::exchange(worker, {}).held_result;
+  result += compute_task_sum(completed);
 
   const Workload& workload = *context_->workload;
-  Publication publication{.result_delta = workload.add_padding(encode(compute_task_sum(completed))),
+  Publication publication{.result_delta = workload.add_padding(encode(result)),
                           .statistics = {.task_count = completed.get_size(),
                                          .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
   publication.key_records = spawn_key_records(workload, completed, phase_index_);
@@ -292,6 +300,13 @@ void ModelWorkers::publish_bag(Worker& worker) {
   } else if (remaining.get_size() > 0) {
     publication.held_chunk = make_chunk(remaining);
     start_bag(worker, remaining, task_boundary_time);
+    // As in SearchBag::isolate_running_task. Only a finish treats such a result specially.
+    if (workload.finishing_task && !publication.finishes_round && context_->random->draw_bits() % 2 == 0) {
+      Bytes bytes = workload.encode_chunk(remaining);
+      append_chunk_result(bytes, std::exchange(publication.result_delta, {}));
+      publication.held_chunk->bytes = SharedBytes(std::move(bytes));
+      worker.held_result = result;
+    }
   }
   const auto index = static_cast<std::uint32_t>(&worker - workers_.data());
   compactors_[index].prepare_publication(*application_, chunk_pool_.get_collection_count(), publication);

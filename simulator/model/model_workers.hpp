@@ -39,6 +39,7 @@ class ModelWorkers final : public SimulatedWorkers {
   Progress collect_progress() override;
   RecordBlocks take_key_records() override;
   void stop() override;
+  void restart() override;
   [[nodiscard]] WorkerLoad get_load() const override;
   [[nodiscard]] bool needs_rollback() const override { return needs_rollback_; }
 
@@ -59,6 +60,7 @@ class ModelWorkers final : public SimulatedWorkers {
     Time finish_time = never;      ///< Of the bag's last task.
     Time response_time = never;    ///< When the worker reads its request flag; `never` if that is clear.
     bool must_publish = false;
+    TaskSum held_result{};  ///< Of the tasks whose result is in the held chunk.
   };
 
   [[nodiscard]] Time get_time() const { return std::min(context_->events->get_time(), pause_time_); }

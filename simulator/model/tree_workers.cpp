@@ -113,6 +113,11 @@ void TreeWorkers::stop() {
   request_publication();
 }
 
+void TreeWorkers::restart() {
+  is_stopped_ = false;
+  add_chunks({});
+}
+
 WorkerLoad TreeWorkers::get_load() const {
   WorkerLoad load{.busy_worker_count = chunk_pool_.get_held_count(),
                   .available_chunk_count = chunk_pool_.get_available_count(),

@@ -34,6 +34,7 @@ class TreeWorkers final : public SimulatedWorkers {
   [[nodiscard]] std::uint64_t get_latest_priority() const override { return 0; }
   Progress collect_progress() override { return chunk_pool_.collect_progress(); }
   void stop() override;
+  void restart() override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
   [[nodiscard]] Time get_next_event_time() const override { return next_event_time_; }

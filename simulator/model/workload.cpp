@@ -126,9 +126,14 @@ std::uint64_t Workload::find_running_task(TaskRange range, Duration elapsed) con
 }
 
 std::string Workload::get_expected_result() const {
-  const TaskRange range = shares_inputs ? get_all_tasks() : get_phase_range(phase_task_counts.size() - 1);
-  TaskSum sum = compute_task_sum(range);
-  for (std::size_t index = 0; index < (shares_inputs ? phase_task_counts.size() : 1); ++index) {
+  TaskSum sum = compute_task_sum(get_phase_range(phase_task_counts.size() - 1));
+  return get_expected_result(sum += compute_task_sum(get_keyed_tasks()));
+}
+
+std::string Workload::get_expected_result(TaskSum last_phase_sum) const {
+  TaskSum sum = last_phase_sum;
+  for (std::size_t index = 0; shares_inputs && index + 1 < phase_task_counts.size(); ++index) {
+    sum += compute_task_sum(get_phase_range(index));
     sum += compute_task_sum(get_keyed_tasks());
   }
   return format_result(sum) + std::string(result_padding_size, ' ');

@@ -112,6 +112,9 @@ struct Workload {
 
   /// Returns the text of the result that a sequential run gives.
   [[nodiscard]] std::string get_expected_result() const;
+
+  /// Returns the text of the result if the last phase completes only the tasks of `last_phase_sum`.
+  [[nodiscard]] std::string get_expected_result(TaskSum last_phase_sum) const;
 };
 
 /// Each phase's input is the sum of all earlier phases, so the final result depends on every phase.

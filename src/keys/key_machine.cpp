@@ -98,7 +98,7 @@ class KeyCapture final : public CopyableCapture<KeyCapture> {
 }  // namespace
 
 void KeyMachine::apply_command(BytesView command, ChannelWriter& channels) {
-  auto [phase_index, winners, release] = decode<KeyCommand>(command);
+  auto [phase_index, winners, release, drops_pending_tasks] = decode<KeyCommand>(command);
   check_invariant(phase_index >= summary_.phase_index, "a partition never returns to an earlier phase");
   if (std::exchange(summary_.phase_index, phase_index) != phase_index) {
     check_invariant(pending_.is_empty(), "a phase ends only after all tasks of its keys are released");
@@ -114,6 +114,10 @@ void KeyMachine::apply_command(BytesView command, ChannelWriter& channels) {
   }
   if (release) {
     release_tasks(*release, channels);
+  }
+  if (drops_pending_tasks) {
+    executor_->dispose_value(std::exchange(pending_, {}));
+    unfiltered_pending_bytes_ = 0;
   }
 }
 

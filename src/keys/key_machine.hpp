@@ -21,6 +21,7 @@ struct KeyCommand {
   std::uint64_t phase_index = 0;  ///< A later phase discards all keys.
   RecordBlocks winners;           ///< They become pending.
   std::optional<TaskRelease> release;
+  bool drops_pending_tasks = false;  ///< R243: the round is finished.
 };
 
 /// The part of a partition's state whose size is constant.

@@ -46,7 +46,7 @@ void KeySender::on_view() {
       std::exchange(partition_count_, count) != count) {
     routing_.reset();
   }
-  if (self.task_shard == ShardId::none) {
+  if (self.task_shard == ShardId::none || view.is_round_finished) {
     discard_records();  // The view has rolled back all tasks whose records are not acknowledged.
   }
   check_invariant(std::exchange(phase_index_, view.phase.index) == view.phase.index || is_empty(),

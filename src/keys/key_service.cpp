@@ -72,7 +72,7 @@ void KeyService::on_key_data(const Sender& sender, KeyData data) {
 void KeyService::receive_batches(NodeId sender, KeyData data) {
   // R43: the waves may already have passed over the rollback of a member that has lost its task shard.
   const Member* member = context_.get_view().find_member(sender);
-  if (member == nullptr || member->task_shard == ShardId::none) {
+  if (member == nullptr || member->task_shard == ShardId::none || context_.get_view().is_round_finished) {
     context_.trace_branch("rolled_back_key_batch_refused");
     return;
   }
@@ -138,6 +138,11 @@ void KeyService::send_receipts() {
 
 void KeyService::release_tasks() {
   const View& view = context_.get_view();
+  if (view.is_round_finished) {
+    is_supplied_ = false;
+    std::ranges::for_each(std::views::values(servers_), &PartitionServer::drop_pending_tasks);
+    return;
+  }
   const Member& self = *view.find_member(context_.get_self());
   if (!self.is_working()) {
     for (auto& [id, server] : servers_) {

@@ -183,6 +183,13 @@ std::size_t PartitionServer::release_tasks(ShardId target, std::size_t max_chunk
   return chunk_count;
 }
 
+void PartitionServer::drop_pending_tasks() {
+  if (can_append() && !get_key_machine(primary_).get_pending_records().is_empty()) {
+    context_.trace_branch("keyed_tasks_dropped");
+    submit_command({.drops_pending_tasks = true});
+  }
+}
+
 void PartitionServer::submit_command(KeyCommand command) {
   command.phase_index = stream_id_.phase_index;
   Bytes bytes;

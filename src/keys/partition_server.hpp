@@ -50,6 +50,9 @@ class PartitionServer {
   /// Returns the number of chunks, which is 1 to `max_chunk_count`. Requires can_release().
   std::size_t release_tasks(ShardId target, std::size_t max_chunk_count);
 
+  /// R243: for a finished round.
+  void drop_pending_tasks();
+
   /// The chunks of the releases that are not committed yet.
   [[nodiscard]] std::size_t get_uncommitted_chunk_count() const { return uncommitted_chunk_count_; }
 

@@ -5,8 +5,11 @@
 namespace lifeline::detail {
 namespace {
 
-/// How long a leaver waits for its final checkpoint, which a failed backup can block.
+/// How long a leaver waits for the commit of its final checkpoint, which a failed backup can block.
 constexpr Duration final_checkpoint_timeout = std::chrono::milliseconds(100);
+
+/// How long a suspension waits for running tasks.
+constexpr Duration suspension_task_timeout = std::chrono::seconds(1);
 
 /// Bounds the work of one poll, so that the owner reads its sockets in between.
 constexpr int max_pass_count = 16;
@@ -145,8 +148,7 @@ void MemberStack::on_connection_refused(const Address& address) {
 void MemberStack::begin_leave(Time finish_deadline) {
   finish_deadline_ = finish_deadline;
   context_.update_time();
-  workers_.set_leave_deadline(finish_deadline - final_checkpoint_timeout);
-  tasks_.stop_workers();
+  tasks_.stop_workers(finish_deadline);
   leave_report_time_ = context_.get_time() + final_checkpoint_timeout;
 }
 
@@ -199,6 +201,7 @@ void MemberStack::poll_layers(Report report) {
   replication_.process_commits();
   phase_values_.poll();
   const std::vector<Supply> supplies = tasks_.poll(report);
+  poll_suspension();
   victim_.serve_thieves_from([this](ShardId thief) { return keys_.release_surplus(thief); });
   victim_.poll();
   if (tasks_.is_working()) {
@@ -245,7 +248,7 @@ void MemberStack::declare_straggler(std::string cause) {
   const NodeId self = context_.get_self();
   straggler_ = {
       .id = self, .process = context_.get_view().find_member(self)->process, .cause = std::move(cause)};
-  tasks_.stop_workers();
+  tasks_.stop_workers(never);
 }
 
 void MemberStack::poll_speed(Report& report) {
@@ -258,9 +261,32 @@ void MemberStack::poll_speed(Report& report) {
   }
 }
 
+/// R34: a suspension stops the workers as a leave does. A checkpoint that stays pending for the leave timeout
+/// delays it no further.
+void MemberStack::poll_suspension() {
+  const bool has_stopped_workers = suspension_time_ != never;
+  if (snapshots_.needs_worker_stop() && !has_stopped_workers) {
+    suspension_time_ = context_.get_time();
+    tasks_.stop_workers(suspension_time_ + suspension_task_timeout);
+  } else if (!snapshots_.needs_worker_stop() && has_stopped_workers) {
+    suspension_time_ = never;
+    if (leave_report_time_ == never && !straggler_) {
+      context_.trace_branch("workers_restarted");
+      tasks_.restart_workers();
+      context_.wake_at(context_.get_time());
+    }
+  }
+  snapshots_.set_stop_complete(
+      suspension_time_ != never &&
+      (tasks_.is_final_checkpoint_appended() ||
+       context_.is_due(suspension_time_ + suspension_task_timeout +
+                       context_.get_view().find_member(context_.get_self())->process.leave_timeout)));
+}
+
 /// A leaver with a long task first reports that it is finishing, which moves its other replicas and its vote.
 /// So if it is killed before `finish_deadline_`, it loses only its running tasks. So does one whose final
-/// checkpoint waits for key records, since its rollback would repeat seconds of its work and of its thieves'.
+/// checkpoint is large or waits for key records, since its rollback would repeat seconds of its work and of
+/// its thieves'.
 void MemberStack::report_leave(Report& report) {
   const Member& self = *context_.get_view().find_member(context_.get_self());
   if (leave_report_time_ == never || self.has_stopped()) {
@@ -272,7 +298,7 @@ void MemberStack::report_leave(Report& report) {
   if (!context_.is_due(leave_report_time_)) {
     return;
   }
-  if (!self.is_leaving && !workers_.has_task_to_finish() && !keys_.has_unacknowledged_records()) {
+  if (!self.is_leaving && !tasks_.is_final_checkpoint_in_progress() && !keys_.has_unacknowledged_records()) {
     finish_deadline_ = {};
   }
   if (context_.is_due(finish_deadline_)) {

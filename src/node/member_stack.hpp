@@ -73,6 +73,7 @@ class MemberStack {
   Neighborhood on_view();
   void on_leave_command(const Sender& sender, const LeaveCommand& command);
   void poll_layers(Report report);
+  void poll_suspension();
   void report_leave(Report& report);
   void poll_speed(Report& report);
 
@@ -107,6 +108,7 @@ class MemberStack {
   TimelineSampler timeline_;
   Time leave_report_time_ = never;
   Time finish_deadline_ = never;
+  Time suspension_time_ = never;        ///< When the workers were stopped for a final snapshot.
   std::optional<Straggler> straggler_;  ///< This node.
   bool has_leave_command_ = false;
 };

@@ -129,8 +129,10 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   const ObjectRequest& request = queued.request;
   const View& view = context_.get_view();
   const bool is_client = requester.node == NodeId::none;
-  // R20: the next run would take back the effect of a request that follows the final capture.
-  if (requester.epoch > view.epoch || (view.has_started_final_snapshot() && !requester.is_monitor)) {
+  // R20: the next run would take back the effect of a request that follows the final capture. Tasks
+  // that a further snapshot awaits may go on, since their updates are taken back only together with them.
+  const bool is_exempt = is_client ? requester.is_monitor : view.snapshot_origin.has_finishing_leaver;
+  if (requester.epoch > view.epoch || (view.has_started_final_snapshot() && !is_exempt)) {
     return false;
   }
   if (requester.needs_durable_replies() && (are_clients_held_ || log_writer_.is_congested())) {

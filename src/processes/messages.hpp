@@ -89,6 +89,7 @@ struct ProcessTasks {
   std::uint64_t task_limit = 0;
   std::optional<std::uint32_t> expected_signal;  ///< Empty if the node's signals do not concern the batch.
   std::uint64_t execution_number = 0;
+  Duration split_time{};  ///< Since the epoch of the clock, which all processes share.
 };
 
 struct SplitShares {

@@ -60,7 +60,8 @@ class ProxyBag final : public WorkerBag {
     return change_bag(ProcessTasks{.task_limit = condition.task_limit,
                                    .expected_signal =
                                        is_signaled ? std::optional(condition.expected_signal) : std::nullopt,
-                                   .execution_number = condition.execution_number})
+                                   .execution_number = condition.execution_number,
+                                   .split_time = condition.split_time.time_since_epoch()})
         .task_count;
   }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint32_t max_share_count = 255;
 /// Beyond this generation the population shrinks, so that a tree of any depth costs little more.
 constexpr std::size_t full_generation_count = 64;
+/// `should_split` is true in a copy of this age, since the caller can stop only between tasks.
+constexpr auto split_age = std::chrono::milliseconds(300);
 
 /// Keeps each bag with a probability that is proportional to its weight, up to 1, and divides its weight by
 /// that probability. Systematic sampling spreads the kept bags evenly, and keeps at most `size` of them.
@@ -84,7 +86,10 @@ bool TreeSampler::expand_bag(const WeightedBag& parent) {
   bag->split_shares(max_share_count, parts);
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
-  const YieldCondition one_task{.signal = &signal, .task_limit = 1, .inspection_mutex = &inspection_mutex};
+  const YieldCondition one_task{.signal = &signal,
+                                .task_limit = 1,
+                                .inspection_mutex = &inspection_mutex,
+                                .split_time = TaskSignals::Clock::now() + split_age};
   if (parts.empty()) {
     origin.running_bag = bag.get();
     *task_count_ += parent.weight * static_cast<double>(bag->process_tasks(one_task));

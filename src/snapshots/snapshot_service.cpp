@@ -56,6 +56,9 @@ void SnapshotService::on_view(const TreePosition& position) {
     schedule_next_snapshot();
   }
   is_stopping_ = view.is_stopping();
+  if (!view.has_started_final_snapshot() && (!can_save_ || recovery.settled_snapshot >= stop_snapshot_)) {
+    stop_snapshot_ = 0;
+  }
   last_recovery_ = recovery;
 }
 
@@ -158,9 +161,15 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
     }
     return;
   }
-  if (view.is_saving_leave_snapshot() ||
-      context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
+  if (!view.is_saving_leave_snapshot() &&
+      !context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
+    return;
+  }
+  // R32: leavers stop their workers themselves, and their notice permits no delay.
+  if (!is_stopping_ || view.is_vacating || view.is_saving_leave_snapshot()) {
     request_snapshot();
+  } else if (!wave_.is_running() && own_report_.started_snapshot <= recovery.started_snapshot) {
+    wave_.start_wave({.snapshot = recovery.started_snapshot + 1, .stops_workers = true});
   }
 }
 
@@ -174,7 +183,16 @@ void SnapshotService::end_suspended_run(const Suspension& suspension) {
   }
 }
 
-std::optional<SnapshotService::Summary> SnapshotService::summarize_node(const Query& /*query*/) {
+void SnapshotService::on_wave_request(const Query& query) {
+  if (query.stops_workers) {
+    stop_snapshot_ = query.snapshot;
+  }
+}
+
+std::optional<SnapshotService::Summary> SnapshotService::summarize_node(const Query& query) {
+  if (query.stops_workers) {
+    return is_stop_complete_ ? std::optional(Summary()) : std::nullopt;
+  }
   return saver_.list_shards_if_saved();
 }
 
@@ -184,6 +202,12 @@ SnapshotService::Summary SnapshotService::combine_summaries(const std::vector<Su
 }
 
 void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
+  if (query.stops_workers) {
+    context_.trace_branch("workers_stopped_for_snapshot");
+    request_snapshot();
+    context_.wake_at(context_.get_time());
+    return;
+  }
   const View& view = context_.get_view();
   const SnapshotOrigin& origin = view.snapshot_origin;
   if (shards.size() != origin.shard_count) {

@@ -10,10 +10,14 @@ namespace lifeline::detail {
 
 /// The snapshot layer of one member. On the coordinator it starts snapshots, collects the saved shards with a
 /// wave, writes the manifest, and ends a suspending run after its final snapshot.
+///
+/// R34: before the final snapshot of a suspension, another wave stops the workers and awaits their
+/// checkpoints.
 class SnapshotService {
  public:
   struct Query {
     SnapshotId snapshot;
+    bool stops_workers = false;  ///< `snapshot` starts after the wave.
   };
   using Summary = std::vector<SavedShard>;
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;
@@ -36,10 +40,17 @@ class SnapshotService {
   /// Call it in each poll while a snapshot is needed before the end of the interval.
   void request_early_snapshot();
 
+  /// Whether this member's workers must stop for a final snapshot. That ends if the snapshot fails.
+  [[nodiscard]] bool needs_worker_stop() const { return stop_snapshot_ > 0; }
+
+  /// States whether the final snapshot may start, as far as this member's workers are concerned.
+  void set_stop_complete(bool is_complete) { is_stop_complete_ = is_complete; }
+
   /// The time since the latest saved snapshot started, or since this node joined if that is shorter.
   [[nodiscard]] Duration get_snapshot_age() const { return context_.get_time() - saved_start_time_; }
 
   // The policy of the wave.
+  void on_wave_request(const Query& query);
   std::optional<Summary> summarize_node(const Query& query);
   static Summary combine_summaries(const std::vector<Summary>& summaries);
   void on_wave_complete(const Query& query, Summary shards);
@@ -61,6 +72,8 @@ class SnapshotService {
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
+  SnapshotId stop_snapshot_ = 0;      ///< The one for which the workers stop, or 0.
+  bool is_stop_complete_ = false;
   bool can_save_ = false;
   bool is_stopping_ = false;
   unsigned failure_count_ = 0;  ///< Consecutive failed snapshots.

@@ -1,6 +1,7 @@
 #include "tasks/round_finisher.hpp"
 
 #include "lifeline/detail/codec.hpp"
+#include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail {
@@ -10,6 +11,10 @@ void drop_chunks(Primary& primary, std::uint64_t phase_index) {
   Checkpoint checkpoint{.phase_index = phase_index, .progress = {.finishes_round = true}};
   for (const auto& [id, chunk] : get_task_machine(primary).get_chunks()) {
     checkpoint.progress.removed_chunks.push_back(id);
+    BytesView bytes = is_record_chunk(chunk) ? BytesView() : chunk.bytes.get_view();
+    if (const BytesView result = take_chunk_result(bytes); !result.empty()) {
+      checkpoint.progress.result_deltas.emplace_back(result);
+    }
   }
   primary.submit_command(encode(checkpoint), Urgency::immediate);
 }

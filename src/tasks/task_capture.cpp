@@ -20,8 +20,9 @@
 // The elements of both have these fields:
 //
 // - Chunk: Origin, sequence number, the encoded bag (bytes; empty for a phase's root), priority. A bag whose
-//   first byte is 3 continues with the rank (objective.hpp) of its bound. With `--instances`, a header
-//   (instance_bag.cpp) precedes each bag, and the result has a part for each instance (instance_results.hpp).
+//   first byte is 3 continues with the rank (objective.hpp) of its bound. One whose first byte is 4 ends with
+//   a partial result and its size (64). With `--instances`, a header (instance_bag.cpp) precedes each bag,
+//   and the result has a part for each instance (instance_results.hpp).
 // - Deferred update: Object id (64 and 32), home index (32), group, type id, 0, opcode (32), the operand's
 //   size (32), the operand.
 // - Result fragment: Phase index, fragment index, whether it is the last (8), at most 256 KiB of the encoded

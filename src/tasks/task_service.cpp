@@ -10,6 +10,9 @@ namespace {
 /// How long a checkpoint waits for the workers' running tasks (R8).
 constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 
+/// The time for the publication of a task that returns at the deadline which it was given.
+constexpr Duration publication_margin = std::chrono::milliseconds(100);
+
 /// The end of a task wakes the network thread only if it makes the node idle.
 constexpr Duration finishing_poll_interval = std::chrono::milliseconds(10);
 
@@ -64,7 +67,7 @@ void TaskService::on_view() {
   }
   if (phase_index_ != view.phase.index) {
     phase_index_ = view.phase.index;
-    has_transfer_in_phase_ = false;
+    has_transfer_in_phase_ = has_staged_checkpoint_ = false;
     dropped_proposals_.clear();
   }
 }
@@ -260,17 +263,22 @@ void TaskService::poll_finishing_workers(const WorkerLoad& load) {
     }
   }
   if (!transfers.empty() || load.busy_worker_count != finishing_worker_count_ ||
-      !workers_.has_task_to_finish() || context_.is_due(publication_time_)) {
+      !(awaits_running_task() || workers_.has_held_progress()) || context_.is_due(publication_time_)) {
     submit_stopping_checkpoint(std::move(transfers));
   }
 }
 
-// R8: the checkpoint waits for no task. It is the final one only if none was running before the collection.
+bool TaskService::awaits_running_task() {
+  return workers_.has_task_to_finish() && !context_.is_due(finish_deadline_);
+}
+
+// R8: the checkpoint waits for no task. It is the final one only if none was awaited before the collection.
 void TaskService::submit_stopping_checkpoint(std::vector<Transfer> transfers) {
-  has_final_checkpoint_ = !workers_.has_task_to_finish();
+  const bool has_awaited_task = awaits_running_task();
   finishing_worker_count_ = workers_.get_load().busy_worker_count;
   publication_time_ = context_.get_time() + context_.get_settings().checkpoint_interval;
   submit_checkpoint(std::move(transfers), Urgency::immediate);
+  has_final_checkpoint_ = !has_awaited_task && !workers_.has_held_progress();
 }
 
 // R27: until a provisional record is confirmed, other workers cannot prune by it.
@@ -379,6 +387,7 @@ bool TaskService::append_checkpoint(QueuedCheckpoint& pending) {
       !pending.checkpoint.append_entries(context_, *active_)) {
     return false;
   }
+  has_staged_checkpoint_ |= pending.checkpoint.is_staged();
   if (pending.checkpoint.is_staged() && publication_time_ != never) {
     // A crash repeats the work of an interval plus that of the next commit, so a slow one shortens the
     // interval.
@@ -399,15 +408,35 @@ bool TaskService::append_checkpoint(QueuedCheckpoint& pending) {
   return true;
 }
 
-void TaskService::stop_workers() {
+void TaskService::stop_workers(Time finish_deadline) {
   is_stopping_ = true;
+  if (finish_deadline < finish_deadline_) {
+    finish_deadline_ = finish_deadline;
+    workers_.set_leave_deadline(finish_deadline - publication_margin);
+  }
   workers_.stop();
   checkpoint_deadline_ = context_.schedule_after(publication_timeout);
 }
 
+void TaskService::restart_workers() {
+  is_stopping_ = has_final_checkpoint_ = false;
+  finish_deadline_ = never;
+  workers_.set_leave_deadline(never);
+  workers_.restart();
+}
+
+bool TaskService::is_final_checkpoint_appended() const {
+  return !is_phase_begun_ || (has_final_checkpoint_ && !has_pending_checkpoint());
+}
+
 bool TaskService::is_final_checkpoint_committed() const {
-  return !is_phase_begun_ ||
-         (has_final_checkpoint_ && !has_pending_checkpoint() && active_->is_fully_committed());
+  return !is_phase_begun_ || (is_final_checkpoint_appended() && active_->is_fully_committed());
+}
+
+// Speculative chunks arrive within two commits, which take long only if the job's checkpoints are large.
+bool TaskService::is_final_checkpoint_in_progress() const {
+  return !is_final_checkpoint_appended() &&
+         (workers_.has_task_to_finish() || !is_speculating() || has_staged_checkpoint_);
 }
 
 bool TaskService::is_shard_idle(const Primary& primary) const {
@@ -423,7 +452,8 @@ bool TaskService::is_shard_idle(const Primary& primary) const {
 }
 
 bool TaskService::is_shard_empty(const Primary& primary) const {
-  return is_shard_idle(primary) && primary.is_fully_committed() &&
+  // R243: the shard may be the only one that has the finish.
+  return !context_.get_view().is_round_finished && is_shard_idle(primary) && primary.is_fully_committed() &&
          !get_task_machine(primary).get_result().has_value(phase_index_);
 }
 

@@ -86,9 +86,17 @@ class TaskService {
   void release_entries() { active_->release_entries(); }
 
   /// Stops the workers and commits what they publish from now on. The final checkpoint follows the end of
-  /// their running tasks. Until then, the other tasks go to working members once the view has the leave.
-  void stop_workers();
+  /// their running tasks, or the earliest `finish_deadline` of the calls since restart_workers(). Until then,
+  /// a leaver's other tasks go to working members once the view has the leave.
+  void stop_workers(Time finish_deadline);
+  void restart_workers();
+
+  /// Whether the final checkpoint is in the log, where a later capture or primary finds it.
+  [[nodiscard]] bool is_final_checkpoint_appended() const;
   [[nodiscard]] bool is_final_checkpoint_committed() const;
+
+  /// Whether the final checkpoint is not appended, and nothing suggests that a silent node causes that.
+  [[nodiscard]] bool is_final_checkpoint_in_progress() const;
 
   /// Whether the shard is idle and has no result of the current phase.
   [[nodiscard]] bool is_shard_empty(const Primary& primary) const;
@@ -134,6 +142,7 @@ class TaskService {
   void poll_checkpoint();
   void poll_finishing_workers(const WorkerLoad& load);
   void submit_stopping_checkpoint(std::vector<Transfer> transfers);
+  bool awaits_running_task();
   bool is_confirmation_due();
 
   MemberContext& context_;
@@ -166,6 +175,8 @@ class TaskService {
   bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;
+  bool has_staged_checkpoint_ = false;  ///< In this phase.
+  Time finish_deadline_ = never;
   std::uint32_t finishing_worker_count_ = 0;  ///< The busy workers at the latest checkpoint since the stop.
   std::uint64_t unpublished_worker_ns_ = 0;
   Time publication_time_ = never;

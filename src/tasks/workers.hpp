@@ -149,11 +149,17 @@ class Workers {
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;
 
-  /// Tells running tasks when they must have returned. It holds for the rest of the process.
+  /// Cancels stop(), and keeps all chunks, progress and running tasks.
+  virtual void restart() {}
+
+  /// Tells running tasks when they must have returned. It holds until the next call.
   virtual void set_leave_deadline(Time /*deadline*/) {}
 
   /// After stop(): whether a task is still running whose result would count.
   [[nodiscard]] virtual bool has_task_to_finish() const { return get_load().busy_worker_count > 0; }
+
+  /// Whether a later collect_progress() will return tasks that the previous one has held back.
+  [[nodiscard]] virtual bool has_held_progress() const { return false; }
 
   /// R97: whether an interrupt has voided some of the workers' progress, so that only reset() lets them go
   /// on.

@@ -22,6 +22,7 @@ namespace lifeline::detail {
 /// - `void on_wave_complete(const Query&, Summary)`, which runs on the node that started the wave.
 ///
 /// If `Query` has a member `asks_only_root` that is true, the root answers for itself alone.
+/// If `Policy` has `void on_wave_request(const Query&)`, each member calls that before its children answer.
 template <typename Policy>
 class TreeWave {
  public:
@@ -119,6 +120,9 @@ class TreeWave {
         if (request.query.asks_only_root) {
           wave.pending_children.clear();
         }
+      }
+      if constexpr (requires { policy_.on_wave_request(request.query); }) {
+        policy_.on_wave_request(request.query);
       }
     } else if (request.number == wave.request.number && wave.reply) {
       send_reply(*wave.reply, wave.reply_time);

@@ -135,13 +135,17 @@ void ChunkPool::publish(std::uint32_t worker_index, Publication publication) {
     solution_size_ += publication.solutions.size();
     progress_.solutions.emplace_back(std::move(publication.solutions));
   }
-  for (RecordBlock& block : publication.key_records) {
-    key_record_size_ += block.bytes.size();
-    key_records_.push_back(std::move(block));
-  }
   progress_.statistics.merge(publication.statistics);
   if (publication.finishes_round && !std::exchange(has_finished_round_, true)) {
     progress_.finishes_round = true;
+  }
+  // R243: these tasks commit only with or after the finish, so their children never have to run.
+  if (has_finished_round_) {
+    return;
+  }
+  for (RecordBlock& block : publication.key_records) {
+    key_record_size_ += block.bytes.size();
+    key_records_.push_back(std::move(block));
   }
 }
 

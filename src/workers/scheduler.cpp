@@ -84,7 +84,7 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   begin_phase(*phase_);
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
-  has_begun_phase_ = false;
+  has_begun_phase_ = has_failure_ = false;
   requests_.signals_->task_signals.is_halted.store(false, relaxed);
   invalidate_bags();
 }
@@ -108,6 +108,7 @@ void Scheduler::request_publication() {
       ++publication_request_count_;
     }
   }
+  requests_.signals_->task_signals.publication_request_count.fetch_add(1, relaxed);
   requests_.raise_signal();
 }
 
@@ -133,6 +134,10 @@ void Scheduler::update_backlog() {
 void Scheduler::stop() {
   requests_.signals_->task_signals.is_halted.store(true, relaxed);
   request_publication();
+}
+
+void Scheduler::restart() {
+  requests_.signals_->task_signals.is_halted.store(has_failure_, relaxed);
 }
 
 WorkerLoad Scheduler::get_load() const {
@@ -184,6 +189,7 @@ bool Scheduler::publish(std::uint32_t thread_index, Publication publication, Nex
 bool Scheduler::fail_assignment(std::uint32_t thread_index) {
   const bool is_current = !requests_.is_stale(thread_index);
   if (is_current) {
+    has_failure_ = true;
     requests_.signals_->task_signals.is_halted.store(true, relaxed);
     requests_.raise_signal();
   }

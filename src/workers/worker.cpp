@@ -144,8 +144,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   publication.held_chunk = make_chunk(std::move(running_task->bag));
   publication.detached_entry_count = running_task->result.detached_entry_count;
   publication.deferred_updates = std::move(*updates);
-  // These include the records of the running task, which no rollback would take back either.
-  publication.key_records = bag_->take_key_records();
+  publication.key_records = bag_->take_completed_key_records();
   const std::optional<PublicationReceipt> receipt =
       scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
   if (receipt &&
@@ -253,8 +252,11 @@ void Worker::run_bag() {
     } else if (!requests_->is_halted()) {
       load_earlier_chunk();
       run_batch(signal);
-      if (bag_->has_finished_round() && !bag_->is_empty()) {
-        publish_bag(NextStep::continue_chunk);  // The scheduler then pauses all workers.
+      if (bag_->has_finished_round()) {
+        // R243: the bag's tasks are dropped if this publication commits. The scheduler pauses all workers.
+        publish_bag(NextStep::wait_for_chunk);
+        phase_.reset();
+        return;
       }
     }
   }
@@ -404,7 +406,8 @@ void Worker::run_batch(std::uint32_t signal) {
                                  .task_limit = get_task_limit(),
                                  .inspection_mutex = &inspection_mutex_,
                                  .task_signals = &requests_->get_task_signals(),
-                                 .execution_number = phase_->execution_number};
+                                 .execution_number = phase_->execution_number,
+                                 .start_time = time_};
   if (!is_isolated_ && bag_->allows_inspection() && !has_confirmations()) {
     batch_state_ = BatchState::running;
   }

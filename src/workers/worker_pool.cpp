@@ -146,6 +146,11 @@ void WorkerPool::stop() {
   scheduler_->begin_transaction()->stop();
 }
 
+void WorkerPool::restart() {
+  is_stopped_ = false;
+  scheduler_->begin_transaction()->restart();
+}
+
 void WorkerPool::set_leave_deadline(Time deadline) {
   scheduler_->get_requests().set_leave_deadline(WorkerClock::time_point(deadline));
 }
@@ -153,6 +158,11 @@ void WorkerPool::set_leave_deadline(Time deadline) {
 bool WorkerPool::has_task_to_finish() const {
   const bool has_running_task = scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).has_value();
   return has_running_task && !is_discarded(get_release_time_(), get_execution_start_time());
+}
+
+bool WorkerPool::has_held_progress() const {
+  const Time release_time = queue_.get_next_release_time();
+  return release_time != never && !is_discarded(release_time, get_execution_start_time());
 }
 
 bool WorkerPool::needs_rollback() const {

@@ -77,8 +77,10 @@ class WorkerPool final : public Workers {
   PendingValue<std::vector<Bytes>> take_pending_deltas() override;
   RecordBlocks take_key_records() override;
   void stop() override;
+  void restart() override;
   void set_leave_deadline(Time deadline) override;
   [[nodiscard]] bool has_task_to_finish() const override;
+  [[nodiscard]] bool has_held_progress() const override;
   [[nodiscard]] bool needs_rollback() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
   void set_pause_cause(PauseCause cause) override;
@@ -98,7 +100,7 @@ class WorkerPool final : public Workers {
   /// Whether a thread is still inside a task after end_threads().
   [[nodiscard]] bool has_threads() const { return scheduler_.use_count() > 1; }
 
-  /// True from stop() until the next begin_phase(). Any thread may call it, also in a callback.
+  /// True from stop() until the next restart() or begin_phase(). Any thread may call it, also in a callback.
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
   /// States that a reported exception does not fail the job. Any thread may call it.

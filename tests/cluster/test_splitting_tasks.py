@@ -43,7 +43,8 @@ def test_single_worker_is_made_once_and_never_splits(cluster, log_path, command)
 
 @pytest.mark.sanitizer
 def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path):
-    nodes = cluster.start_nodes(3, "halve", 10**7, log_path)
+    # Without a checkpoint, no task splits because of its age.
+    nodes = cluster.start_nodes(3, "--checkpoint-interval-ms", 600_000, "halve", 10**7, log_path)
     expected_workers = collections.Counter({node.pid: 2 for node in nodes})
 
     def count_workers():

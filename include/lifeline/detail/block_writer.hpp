@@ -43,6 +43,23 @@ class BlockWriter {
     std::ranges::move(std::exchange(blocks_, {}), std::back_inserter(output));
   }
 
+  /// Appends the first `byte_count` bytes to `output`, and keeps the others. They must end with a record.
+  void move_first_blocks(RecordBlocks& output, std::size_t byte_count) {
+    close_block();
+    closed_byte_count_ -= byte_count;
+    for (RecordBlock& block : std::exchange(blocks_, {})) {
+      const BytesView bytes = block.bytes.get_view();
+      const std::size_t moved_size = std::min(byte_count, bytes.size());
+      byte_count -= moved_size;
+      if (moved_size == 0 || moved_size == bytes.size()) {
+        (moved_size == 0 ? blocks_ : output).push_back(std::move(block));
+      } else {
+        output.push_back({format_, SharedBytes(Bytes(bytes.substr(0, moved_size)))});
+        blocks_.push_back({format_, SharedBytes(Bytes(bytes.substr(moved_size)))});
+      }
+    }
+  }
+
  private:
   /// The buffer grows to its full size in steps, since many writers get only a few records.
   [[gnu::noinline]] void open_block(std::size_t size) {

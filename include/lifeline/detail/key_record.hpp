@@ -156,10 +156,35 @@ template <typename Visitor>
 /// The first byte of a chunk other than the root.
 enum class ChunkKind : std::uint8_t {
   bag,
-  bag_and_result,
-  records,      ///< A RecordFormat and records follow. Their tasks have won their keys.
-  bounded_bag,  ///< The BoundRank of the bag's solutions precedes it.
+  bag_and_result,  ///< Only releases up to 0.4 wrote it.
+  records,         ///< A RecordFormat and records follow. Their tasks have won their keys.
+  bounded_bag,     ///< The BoundRank of the bag's solutions precedes it.
+  /// The encoded result of tasks that have committed follows the bag, and then the size of that result.
+  bag_and_sized_result,
 };
+
+/// Requires a chunk of the kind `bag`.
+inline void append_chunk_result(Bytes& chunk, BytesView result) {
+  chunk.front() = static_cast<char>(ChunkKind::bag_and_sized_result);
+  chunk.append(result);
+  chunk.append(encode(std::uint64_t{result.size()}));
+}
+
+/// Removes the result of append_chunk_result() from `chunk`, and returns it. It is empty for any other chunk.
+inline BytesView take_chunk_result(BytesView& chunk) {
+  if (!chunk.starts_with(static_cast<char>(ChunkKind::bag_and_sized_result))) {
+    return {};
+  }
+  const auto take_suffix = [&chunk](std::size_t size) {
+    if (size >= chunk.size()) {
+      throw DecodeError("the result in a chunk is larger than the chunk");
+    }
+    const BytesView suffix = chunk.substr(chunk.size() - size);
+    chunk.remove_suffix(size);
+    return suffix;
+  };
+  return take_suffix(decode<std::uint64_t>(take_suffix(sizeof(std::uint64_t))));
+}
 
 inline BoundRank read_chunk_bound(BytesView chunk) {
   return chunk.size() > sizeof(BoundRank) && chunk.starts_with(static_cast<char>(ChunkKind::bounded_bag))

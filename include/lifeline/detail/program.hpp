@@ -89,19 +89,26 @@ struct YieldCondition {
   const std::atomic<std::uint32_t>* signal = nullptr;
   std::uint32_t expected_signal = 0;
   std::uint64_t task_limit = 0;
-  std::mutex* inspection_mutex = nullptr;     ///< See WorkerBag::isolate_running_task.
-  const TaskSignals* task_signals = nullptr;  ///< Null unless a node's worker runs the bag.
-  std::uint64_t execution_number = 0;         ///< That of the bag's Phase.
+  std::mutex* inspection_mutex = nullptr;       ///< See WorkerBag::isolate_running_task.
+  const TaskSignals* task_signals = nullptr;    ///< Null unless a node's worker runs the bag.
+  std::uint64_t execution_number = 0;           ///< That of the bag's Phase.
+  TaskSignals::Clock::time_point start_time{};  ///< Of the batch. Required with `task_signals`.
+  /// Without `task_signals`: the time from which should_split() is true.
+  TaskSignals::Clock::time_point split_time = TaskSignals::no_deadline;
 
   [[nodiscard]] bool is_leaving() const {
     return task_signals != nullptr && task_signals->is_halted.load(std::memory_order_relaxed);
   }
 
-  [[nodiscard]] bool should_split(SplitBackoff& backoff) const {
-    return task_signals != nullptr &&
-           (is_leaving() ||
-            task_signals->execution_number.load(std::memory_order_relaxed) != execution_number ||
-            (task_signals->has_demand.load(std::memory_order_relaxed) && backoff.request_split()));
+  [[nodiscard]] bool should_split(SplitPolicy& policy) const {
+    if (task_signals == nullptr) {
+      return split_time != TaskSignals::no_deadline && TaskSignals::Clock::now() >= split_time;
+    }
+    return is_leaving() ||
+           task_signals->execution_number.load(std::memory_order_relaxed) != execution_number ||
+           (task_signals->has_demand.load(std::memory_order_relaxed) && policy.request_split()) ||
+           policy.has_old_task(task_signals->publication_request_count.load(std::memory_order_relaxed),
+                               start_time);
   }
 
   [[nodiscard]] std::optional<TaskSignals::Clock::time_point> get_leave_deadline() const {
@@ -247,10 +254,13 @@ class WorkerBag {
   /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
   /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
   /// nothing if the worker is between tasks, or may be changing its result, updates or key records. After a
-  /// success, the caller may use take_key_records() while it holds the mutex.
+  /// success, the caller may use take_completed_key_records() while it holds the mutex.
   virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
     return std::nullopt;
   }
+
+  /// R243: the records of the running task stay, since it may still call `finish`.
+  virtual RecordBlocks take_completed_key_records() { return {}; }
 
   /// Removes the tasks that a successful isolate_running_task() released, once process_tasks() has returned.
   virtual void remove_released_tasks() {}

@@ -14,9 +14,15 @@ namespace lifeline::detail {
 /// before the first record.
 class RecordBuffer {
  public:
-  /// During the batch, another thread may call take_blocks() as WorkerBag::isolate_running_task describes,
-  /// unless is_writing().
-  void begin_batch(const YieldCondition& condition) { condition_ = condition; }
+  /// `task_number` must outlive the buffer. See TaskStack::get_task_number.
+  void track_tasks(const std::uint64_t& task_number) { task_number_ = &task_number; }
+
+  /// During the batch, another thread may call take_completed_blocks() as WorkerBag::isolate_running_task
+  /// describes, unless is_writing().
+  void begin_batch(const YieldCondition& condition) {
+    condition_ = condition;
+    last_writer_.task_number = no_task_number;
+  }
 
   template <typename Key, typename Task>
   [[gnu::always_inline]] void add_unique(const Key& key, const Task& task) {
@@ -63,7 +69,31 @@ class RecordBuffer {
     return blocks;
   }
 
+  /// Like take_blocks(), but keeps the records of the running task. Requires track_tasks().
+  RecordBlocks take_completed_blocks() {
+    update_last_writer();
+    RecordBlocks blocks;
+    words_.move_first_blocks(blocks, std::exchange(last_writer_.word_offset, 0));
+    records_.move_first_blocks(blocks, std::exchange(last_writer_.record_offset, 0));
+    return blocks;
+  }
+
  private:
+  static constexpr std::uint64_t no_task_number = 0;
+
+  /// The latest task that has added a record, and the positions of its first records.
+  struct TaskOffsets {
+    std::uint64_t task_number = no_task_number;
+    std::size_t word_offset = 0;
+    std::size_t record_offset = 0;
+  };
+
+  [[gnu::always_inline]] void update_last_writer() {
+    if (*task_number_ != last_writer_.task_number) {
+      last_writer_ = {*task_number_, words_.get_byte_count(), records_.get_byte_count()};
+    }
+  }
+
   /// The view is valid until the next call, and while `key` exists.
   template <typename Key>
   [[gnu::always_inline]] BytesView encode_record_key(const Key& key) {
@@ -83,6 +113,7 @@ class RecordBuffer {
         condition_.signal->load(std::memory_order_relaxed) != condition_.expected_signal) [[unlikely]] {
       condition_.wait_for_inspection();
     }
+    update_last_writer();
   }
 
   [[gnu::always_inline]] void end_writing() { is_writing_.store(false, std::memory_order_release); }
@@ -105,6 +136,8 @@ class RecordBuffer {
   BlockWriter words_{RecordFormat::words};
   BlockWriter records_{RecordFormat::general};
   YieldCondition condition_;
+  const std::uint64_t* task_number_ = &no_task_number;
+  TaskOffsets last_writer_;
   std::atomic<bool> is_writing_ = false;
   std::uint64_t word_scratch_ = 0;
   Bytes key_scratch_;

@@ -38,7 +38,11 @@ class SearchBag : public WorkerBag {
         service_(service),
         workers_(workers),
         has_solution_file_(has_solution_file),
-        result_(std::move(result_identity)) {}
+        result_(std::move(result_identity)) {
+    if constexpr (is_inspectable) {
+      records_.track_tasks(bag_.get_task_number());
+    }
+  }
 
   void load_chunk(BytesView chunk) override {
     if constexpr (HasBounds<Search>) {
@@ -49,6 +53,7 @@ class SearchBag : public WorkerBag {
       bag_.merge(make_root_bag(*search_, *round_));
       return;
     }
+    const BytesView chunk_result = take_chunk_result(chunk);
     Decoder decoder(chunk);
     const auto kind = decoder.read<ChunkKind>();
     if (kind == ChunkKind::records) {
@@ -62,11 +67,14 @@ class SearchBag : public WorkerBag {
     record_entry_size(bag, chunk.size() - decoder.get_remainder().size());
     bag_.merge(std::move(bag));
     if (kind == ChunkKind::bag_and_result) {
-      const auto result = std::make_unique<Result>();
-      decoder.read_into(*result);
-      lifeline::combine(result_.begin_change(), std::move(*result));
+      load_result(decoder);
     }
-    if (!decoder.get_remainder().empty()) {
+    Decoder result_decoder(chunk_result);
+    if (!chunk_result.empty()) {
+      result_decoder.read<ResultKind>();
+      load_result(result_decoder);
+    }
+    if (!decoder.get_remainder().empty() || !result_decoder.get_remainder().empty()) {
       throw DecodeError("a bag's or task's `decode` read fewer bytes than its `encode` wrote");
     }
   }
@@ -132,6 +140,7 @@ class SearchBag : public WorkerBag {
   [[nodiscard]] std::size_t get_solution_size() const override { return solutions_.size(); }
 
   RecordBlocks take_key_records() override { return records_.take_blocks(); }
+  RecordBlocks take_completed_key_records() override { return records_.take_completed_blocks(); }
   [[nodiscard]] std::size_t get_key_record_size() const override { return records_.get_byte_count(); }
 
   /// Another thread cannot take the solutions of the completed tasks while a task may be adding to them.
@@ -150,8 +159,7 @@ class SearchBag : public WorkerBag {
                                                 ? encode(ResultKind::search, *inspection->result)
                                                 : result_.encode_unless_large();
         if (result) {
-          held_bag.bytes.front() = static_cast<char>(ChunkKind::bag_and_result);
-          held_bag.bytes.append(*result, sizeof(ResultKind));
+          append_chunk_result(held_bag.bytes, *result);
         }
         return RunningTask{.bag = std::move(held_bag),
                            .result = result ? ResultDelta() : result_.make_large_delta(),
@@ -204,7 +212,7 @@ class SearchBag : public WorkerBag {
     }
     records_.begin_batch(condition);
     const std::uint64_t task_count = process(*search_, context);
-    control_.split_backoff.end_batch(bag_.size());
+    control_.split_policy.end_batch(bag_.size());
     return task_count;
   }
 
@@ -240,6 +248,12 @@ class SearchBag : public WorkerBag {
   template <typename T>
   static std::string describe_value(const T& value) {
     return is_printable<T>() ? format_json_if_printable(value) : std::string();
+  }
+
+  void load_result(Decoder& decoder) {
+    const auto result = std::make_unique<Result>();
+    decoder.read_into(*result);
+    lifeline::combine(result_.begin_change(), std::move(*result));
   }
 
   void load_records(RecordFormat format, BytesView records) {

@@ -164,6 +164,9 @@ class TaskStack {
   }
   [[nodiscard]] const Task& get_next_task() const { return storage_.slots[size_ - 1]; }
 
+  /// Differs between the tasks of one call of process(), and is not 0 during them.
+  [[nodiscard]] const std::uint64_t& get_task_number() const { return remaining_task_count_; }
+
   void remove_bottom(std::size_t count) {
     storage_.slots.erase(storage_.slots.begin(), storage_.slots.begin() + static_cast<std::ptrdiff_t>(count));
     size_ -= count;

@@ -1,0 +1,141 @@
+// Tasks that are running when a round finishes, a job is suspended or a node exits.
+#include <unistd.h>
+
+#include <chrono>
+#include <filesystem>
+#include <fstream>
+#include <numeric>
+#include <thread>
+
+#include "lifeline/global_ref.hpp"
+#include "lifeline/lifeline.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+
+struct StoppingSearch {
+  struct Task {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+    bool is_root = false;
+  };
+  using Result = std::uint64_t;
+  struct Round {
+    std::uint64_t index = 0;
+    std::uint64_t earlier_result = 0;
+  };
+
+  /// Logs its construction at once, and its destruction after `delay`.
+  class Worker {
+   public:
+    Worker(const std::string& path, std::chrono::milliseconds delay)
+        : log_(path, std::ios::app), delay_(delay) {
+      log_ << "made\n" << std::flush;
+    }
+    Worker(Worker&&) = delete;
+    ~Worker() {
+      std::this_thread::sleep_for(delay_);
+      log_ << "destroyed\n";
+    }
+
+   private:
+    std::ofstream log_;
+    std::chrono::milliseconds delay_;
+  };
+
+  std::string mode;
+  std::uint64_t step_count = 0;
+  std::string log_path;
+  std::uint32_t step_ms = 0;
+  std::uint32_t preparation_ms = 0;
+  std::uint32_t destructor_ms = 0;
+  std::uint64_t round_count = 1;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("mode", "steps, table-steps, finish-after-chain or finish-after-keys", mode);
+    arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
+    arguments.add("log", "Gets the index of each completed step. LOG.workers gets the lines of workers",
+                  log_path);
+    arguments.add("--step-ms", "The duration of a step", step_ms);
+    arguments.add("--preparation-ms", "The time from the start of a task to its first step", preparation_ms);
+    arguments.add("--destructor-ms", "The duration of a worker's destructor", destructor_ms);
+    arguments.add("--rounds", "The number of rounds", round_count);
+  }
+
+  [[nodiscard]] Worker make_worker() const {
+    return {log_path + ".workers", std::chrono::milliseconds(destructor_ms)};
+  }
+  [[nodiscard]] Task make_root() const { return {0, step_count, true}; }
+
+  void execute(const Task& task, Worker& /*worker*/, lifeline::Context<StoppingSearch>& context) const {
+    if (mode == "finish-after-chain") {
+      run_chain_task(task, context);
+    } else if (mode == "finish-after-keys") {
+      run_keyed_task(task, context);
+    } else {
+      run_steps(task, context);
+    }
+  }
+
+  /// The long task of docs/api.md.
+  void run_steps(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    const lifeline::GlobalRef<lifeline::Table<std::uint64_t, std::uint64_t>> values("values");
+    std::this_thread::sleep_for(std::chrono::milliseconds(preparation_ms));
+    for (std::uint64_t step = task.begin; step < task.end; ++step) {
+      if (context.should_split() && task.end - step > 1) {
+        context.spawn({std::midpoint(step, task.end), task.end});
+        return context.spawn({step, std::midpoint(step, task.end)});
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(step_ms));
+      std::ofstream(log_path, std::ios::app) << step << '\n';
+      context.add(mode == "table-steps" ? values.get_or_insert(context, step, 1U) : 1);
+    }
+  }
+
+  /// A chain of short tasks ends in one that never returns. Another finishes once the file LOG.gate exists.
+  void run_chain_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    if (task.is_root) {
+      context.spawn({});
+      context.spawn({0, step_count});
+    } else if (task.end == 0) {
+      while (!std::filesystem::exists(log_path + ".gate")) {
+        std::this_thread::sleep_for(1ms);
+      }
+      context.finish();
+    } else if (task.begin == task.end) {
+      std::this_thread::sleep_for(1h);
+    } else {
+      context.add(1);
+      context.spawn({task.begin + 1, task.end});
+    }
+  }
+
+  /// The root spawns the steps by key, and finishes after `step_ms`.
+  void run_keyed_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    if (!task.is_root) {
+      return context.add(1);
+    }
+    for (std::uint64_t step = 0; step < step_count; ++step) {
+      context.spawn_unique(step, {step, step + 1});
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(step_ms));
+    context.finish();
+  }
+
+  [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, const Result& result,
+                                                       lifeline::SetupContext& /*context*/) const {
+    const Round next_round{round.index + 1, round.earlier_result + result};
+    return next_round.index < round_count ? std::optional(next_round) : std::nullopt;
+  }
+
+  [[nodiscard]] static std::uint64_t report(const Round& round, const Result& result) {
+    return round.earlier_result + result;
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<StoppingSearch>(argc, argv);
+}
