@@ -55,6 +55,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Starts the server side of the handshake, with whatever has already arrived.
   void start_accepted();
 
+  /// Identifies the ClientHello of a verified connection.
+  [[nodiscard]] std::uint64_t get_client_random() const { return client_random_; }
+
   void set_observer(ConnectionObserver& observer) { observer_ = &observer; }
 
   /// Makes `queue` the source of this connection's messages.
@@ -157,6 +160,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Duration idle_duration_{};   ///< Since the last byte was read or written.
   Duration stall_duration_{};  ///< Since the peer's kernel last acknowledged pending data.
   std::uint64_t handshake_size_ = 0;
+  std::uint64_t client_random_ = 0;
   std::uint64_t written_size_ = 0;
   std::uint64_t acknowledged_size_ = 0;
   std::size_t last_read_size_ = 0;

@@ -178,6 +178,7 @@ void Connection::collect_client_hello(BytesView input) {
     throw TlsError("the first record does not prove the key");
   }
   phase_ = Phase::handshaking;
+  client_random_ = tls_->get_client_random();
   observer_->on_verified(*this);
 }
 

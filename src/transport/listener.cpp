@@ -8,6 +8,9 @@ namespace {
 /// Each accept can cost a key exchange, so established connections get their turn after this many.
 constexpr int max_accepts_per_turn = 4;
 
+/// They take about 2.5 MB.
+constexpr std::size_t max_incomplete_handshake_count = 65'536;
+
 }  // namespace
 
 Listener::Listener(TransportContext& context, std::function<void(Connection&)> on_authenticated)
@@ -82,6 +85,15 @@ void Listener::accept_connections() {
 }
 
 void Listener::on_verified(Connection& connection) {
+  if (incomplete_client_randoms_.size() >= max_incomplete_handshake_count) {
+    incomplete_client_randoms_.clear();
+  }
+  if (!incomplete_client_randoms_.insert(connection.get_client_random()).second) {
+    // Without an alert, so a real peer dials again if a replay has overtaken its ClientHello.
+    ++context_.counters.refused_handshake_count;
+    connection.abort();
+    return remove_connection(connection);
+  }
   verified_connections_.push_back(connection.shared_from_this());
   std::erase(unverified_connections_, verified_connections_.back());
   // Only connections that were accepted before the pause can exceed the limit.
@@ -91,6 +103,7 @@ void Listener::on_verified(Connection& connection) {
 }
 
 void Listener::on_established(Connection& connection) {
+  incomplete_client_randoms_.erase(connection.get_client_random());
   remove_connection(connection);
   on_authenticated_(connection);
 }

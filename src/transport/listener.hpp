@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_set>
 
 #include "transport/connection.hpp"
 
@@ -12,6 +13,9 @@ namespace lifeline::detail {
 /// token in the turn that accepts it. Connections that have not are `unverified`: they hold no TLS state, and
 /// a new one evicts the oldest. `Verified` ones are never evicted by them. While too many are verified but
 /// not yet established, accepting pauses and further peers wait in the kernel's backlog.
+///
+/// A recorded ClientHello is verified too, but its handshake never completes. The listener remembers it, and
+/// closes its further replays at once.
 class Listener final : public ConnectionObserver {
  public:
   Listener(TransportContext& context, std::function<void(Connection&)> on_authenticated);
@@ -50,6 +54,7 @@ class Listener final : public ConnectionObserver {
   std::size_t max_unauthenticated_count_;
   ConnectionList unverified_connections_;
   ConnectionList verified_connections_;
+  std::unordered_set<std::uint64_t> incomplete_client_randoms_;
   bool is_waiting_ = false;
 };
 

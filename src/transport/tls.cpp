@@ -158,6 +158,12 @@ bool TlsSession::has_accepted_key() const {
   return SSL_session_reused(handle_.get()) == 1;
 }
 
+std::uint64_t TlsSession::get_client_random() const {
+  std::uint64_t random = 0;
+  SSL_get_client_random(handle_.get(), reinterpret_cast<unsigned char*>(&random), sizeof(random));
+  return random;
+}
+
 std::size_t get_tls_record_size(BytesView input) {
   if (input.size() < SSL3_RT_HEADER_LENGTH) {
     return 0;

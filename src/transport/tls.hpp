@@ -69,6 +69,9 @@ class TlsSession {
   /// Whether this server has verified a ClientHello that was made with the key.
   [[nodiscard]] bool has_accepted_key() const;
 
+  /// Returns the first bytes of the ClientHello's random field, which the proof of the key covers.
+  [[nodiscard]] std::uint64_t get_client_random() const;
+
   /// Returns secret bytes, the same at both ends, for the records that `sender` sends after the handshake.
   [[nodiscard]] const RecordSecret& get_record_secret(TlsRole sender) const {
     return secrets_.at(to_number(sender));

@@ -142,6 +142,36 @@ TEST_F(Admission, ReplayedClientHellosDoNotLockOutAPeer) {
   EXPECT_LE(node.get_counters().open_connection_count, 4 + 1);
 }
 
+TEST_F(Admission, ReplaysOfDistinctClientHellosDoNotLockOutAPeer) {
+  TestProcess& client = add_client();
+  options_.max_unauthenticated_connections = 4;
+  options_.stall_timeout = 200ms;
+  TestProcess& node = add_node();
+  for (int index = 0; index < 10; ++index) {
+    connect_raw(node, make_client_hello());
+  }
+  EXPECT_TRUE(deliver_message(client, node));
+  EXPECT_LE(node.get_counters().open_connection_count, 4 + 1);
+}
+
+TEST_F(Admission, EachRecordedClientHelloHoldsOneSlotOnce) {
+  constexpr std::size_t hello_count = 3;
+  constexpr std::size_t round_count = 30;
+  TestProcess& client = add_client();
+  options_.max_unauthenticated_connections = hello_count + 1;
+  options_.stall_timeout = options_.handshake_timeout = 1h;  // No slot becomes free by a timeout.
+  TestProcess& node = add_node();
+  for (std::size_t index = 0; index < hello_count; ++index) {
+    const Bytes client_hello = make_client_hello();
+    for (std::size_t round = 0; round < round_count; ++round) {
+      connect_raw(node, client_hello);
+    }
+  }
+  ASSERT_TRUE(wait_for_refusals(node, hello_count * (round_count - 1)));
+  EXPECT_EQ(node.get_counters().open_connection_count, hello_count);
+  EXPECT_TRUE(deliver_message(client, node));
+}
+
 TEST_F(Admission, BurstOfRealPeersAboveTheLimitLosesNothing) {
   options_.max_unauthenticated_connections = 4;
   const TestProcess& node = add_node();
