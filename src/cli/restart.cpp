@@ -4,6 +4,7 @@
 #include "cli/subcommands.hpp"
 #include "os/console.hpp"
 #include "runtime/job_reopening.hpp"
+#include "storage/job_directory_guard.hpp"
 #include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
@@ -24,6 +25,8 @@ ExitCode restart_job(const JobOptions& job, const RestartOptions& options) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
   }
   const JobDirectory& directory = *job.location.directory;
+  JobDirectoryGuard guard(directory);
+  guard.bind_to_state(directory.read_unchecked_state());
   const std::vector<std::string> warnings =
       reopen_job(directory, options, [&](const DirectoryState& state) { return is_run_alive(job, state); });
   for (const std::string& warning : warnings) {

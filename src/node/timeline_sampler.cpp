@@ -37,6 +37,9 @@ TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, c
       start_time_(context.get_time()) {}
 
 void TimelineSampler::on_view(const TreePosition& position) {
+  if (observer_ != nullptr) {
+    observer_->set_job_id(context_.get_job().fingerprints.job_id);
+  }
   wave_.on_view(position);
   const View& view = context_.get_view();
   const Member* holder = view.find_directory_holder();

@@ -5,6 +5,7 @@ lifeline_add_layer(os
     console.cpp
     crash_handler.cpp
     descendants.cpp
+    directory_guard.cpp
     elf_file.cpp
     event_loop.cpp
     failure_description.cpp

@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "os/directory_guard.hpp"
 #include "wire/forked_descriptors.hpp"
 
 namespace lifeline::detail {
@@ -97,10 +98,24 @@ int open_without_delegation(const fs::path& path, int flags, mode_t mode) {
   return number;
 }
 
+/// The second check covers a directory that is emptied and reused just after the first.
+int open_for_writing(const fs::path& path, int flags, mode_t mode) {
+  const GuardedPaths paths{path};
+  const int number = paths.check_access() ? open_without_delegation(paths.get_path(), flags, mode) : -1;
+  if (number >= 0 && !paths.check_access()) {
+    const int error_number = errno;
+    ::close(number);
+    errno = error_number;
+    return -1;
+  }
+  return number;
+}
+
 class LinuxFileSystem final : public FileSystem {
  public:
   int open_file(const fs::path& path, int flags, mode_t mode) override {
-    return open_without_delegation(path, flags, mode);
+    const bool may_change_file = (flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0;
+    return may_change_file ? open_for_writing(path, flags, mode) : open_without_delegation(path, flags, mode);
   }
 
   int close_file(int descriptor) override { return ::close(descriptor); }
@@ -160,19 +175,25 @@ class LinuxFileSystem final : public FileSystem {
     return error ? -1 : 0;
   }
 
-  int create_directory(const fs::path& path, mode_t mode) override { return ::mkdir(path.c_str(), mode); }
+  int create_directory(const fs::path& path, mode_t mode) override {
+    const GuardedPaths paths{path};
+    return paths.check_access() ? ::mkdir(paths.get_path(), mode) : -1;
+  }
 
   int link_file(const fs::path& source, const fs::path& target) override {
-    return ::link(source.c_str(), target.c_str());
+    const GuardedPaths paths{source, target};
+    return paths.check_access() ? ::link(paths.get_path(0), paths.get_path(1)) : -1;
   }
 
   int rename_file(const fs::path& source, const fs::path& target) override {
-    return ::rename(source.c_str(), target.c_str());
+    const GuardedPaths paths{source, target};
+    return paths.check_access() ? ::rename(paths.get_path(0), paths.get_path(1)) : -1;
   }
 
   int remove_file(const fs::path& path) override {
-    const int result = ::unlink(path.c_str());
-    return result != 0 && errno == EISDIR ? ::rmdir(path.c_str()) : result;
+    const GuardedPaths paths{path};
+    const int result = paths.check_access() ? ::unlink(paths.get_path()) : -1;
+    return result != 0 && errno == EISDIR ? ::rmdir(paths.get_path()) : result;
   }
 
   bool is_on_nfs(const fs::path& path) override {

@@ -5,6 +5,7 @@
 #include "instances/instance_file.hpp"
 #include "os/system.hpp"
 #include "runtime/run_storage.hpp"
+#include "storage/progress_file.hpp"
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
@@ -102,11 +103,15 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
                     .snapshot = restart_point,
                     .accepts_replay_mismatch =
                         state.result && state.result->error.find("(replay_mismatch)") != std::string::npos});
+  if (options.starts_from_root) {
+    SnapshotCatalog(directory).discard_earlier_runs(run_number);
+  }
   if (options.accepts_build || options.starts_from_root) {
     directory.restrict_to_run(run_number).write_description(description);
   }
   if (options.starts_from_root) {
     InstanceFile(directory).delete_lines();
+    delete_progress_file(directory);
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});

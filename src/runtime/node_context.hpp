@@ -14,6 +14,7 @@
 #include "runtime/progress_sampler.hpp"
 #include "runtime/search_constructor.hpp"
 #include "runtime/timeline_recorder.hpp"
+#include "storage/job_directory_guard.hpp"
 #include "storage/solution_file.hpp"
 #include "workers/worker_pool.hpp"
 
@@ -50,6 +51,9 @@ class NodeContext final : public NodeHost {
   /// Sets the values that later events carry.
   void set_identity(NodeId node_id, Epoch epoch);
 
+  void bind_to_run(std::uint32_t run_number, std::uint64_t run_nonce) override {
+    directory_guard_.bind_to_run(run_number, run_nonce);
+  }
   std::unique_ptr<Session> open_session(SessionOptions options) override;
   void stop_workers() override { workers_.stop(); }
   void map_input_files(const std::vector<MappedFileInfo>& files) override;
@@ -67,7 +71,8 @@ class NodeContext final : public NodeHost {
                    std::optional<NodeStatistics> statistics) override;
   WorkerPoolCallbacks make_worker_callbacks();
 
-  std::shared_ptr<ProcessProgram> process_program_;  ///< Null if the search is thread-safe.
+  JobDirectoryGuard directory_guard_{get_directory()};  ///< Outlives the threads that write.
+  std::shared_ptr<ProcessProgram> process_program_;     ///< Null if the search is thread-safe.
   std::shared_ptr<Program> program_;
   NodeLog log_;
   DiskSolutionStore solution_store_{*program_,

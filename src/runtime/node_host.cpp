@@ -2,6 +2,7 @@
 
 #include "instances/instance_file.hpp"
 #include "os/system.hpp"
+#include "storage/directory_access.hpp"
 
 namespace lifeline::detail {
 
@@ -20,18 +21,22 @@ void NodeHost::bind_to_job(const JobDefinition& job) {
 DirectoryState NodeHost::read_directory_state() {
   if (!settings_.is_job_directory_current()) {
     if (earlier_result_fingerprint_.empty()) {
+      restrict_access(directory_.get_path(), !directory_.read_description());
       earlier_result_fingerprint_ = directory_.read_result_fingerprint();
     }
     return {.result = directory_.read_private_result(fingerprints_.job_id, earlier_result_fingerprint_)};
   }
   DirectoryState state = directory_.read_state();
   directory_.check_fingerprints(state, fingerprints_);
+  if (state.run_nonces.size() == 1) {
+    bind_to_run(state.run_number, state.run_nonces.front());
+  }
   return state;
 }
 
 ResultDocument NodeHost::record_result(ResultDocument document) const {
   if (settings_.has_shared_directory()) {
-    InstanceFile::append_result(directory_, document);
+    InstanceFile::complete_file(directory_, document);
   }
   return settings_.is_job_directory_current()
              ? directory_.record_result(std::move(document))

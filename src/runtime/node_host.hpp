@@ -31,6 +31,9 @@ class NodeHost {
   /// Makes the process refuse any other job than `job`, whose problem its program may have loaded.
   void bind_to_job(const JobDefinition& job);
 
+  /// Makes the process change files only in the directory that has this run. See JobDirectoryGuard.
+  virtual void bind_to_run(std::uint32_t /*run_number*/, std::uint64_t /*run_nonce*/) {}
+
   /// Like the functions of JobDirectory, but they take no file of an earlier job for this job's (R71).
   [[nodiscard]] DirectoryState read_directory_state();
   [[nodiscard]] ResultDocument record_result(ResultDocument document) const;

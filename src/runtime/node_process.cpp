@@ -98,7 +98,7 @@ class NodeProcess {
     }
     const bool is_first_read = !std::exchange(has_read_directory_, true);
     if (is_first_read && state.result && !settings_.is_quiet) {
-      verify_solution_file(directory_, *state.result, settings_.solution_path);
+      verify_output_files(directory_, *state.result, settings_.solution_path);
     }
     if (const NextStep step = find_reason_to_exit(state)) {
       return step;
@@ -304,6 +304,7 @@ class NodeProcess {
 
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
   void found_run(std::unique_ptr<Session>& session, JobDefinition job, std::string_view previous_run_end) {
+    host_.bind_to_run(job.run_number, job.run_nonces.back());
     const FounderHeartbeat heartbeat(directory_, job.run_number);
     const JobDirectory directory = directory_.restrict_to_run(job.run_number);
     JobDescription description = directory.record_job({.fingerprints = job.fingerprints,

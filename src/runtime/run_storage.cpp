@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "instances/instance_file.hpp"
 #include "os/backoff.hpp"
 #include "os/system.hpp"
 #include "runtime/directory_agent.hpp"
+#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -57,6 +59,13 @@ bool FounderHeartbeat::wait_for_stop(Duration timeout) {
   std::unique_lock lock(mutex_);
   return get_platform().wait_until(has_changed_, lock, get_monotonic_time() + timeout,
                                    [this] { return is_stopping_; });
+}
+
+void verify_output_files(const JobDirectory& directory, const ResultDocument& result,
+                         const std::string& solution_path) {
+  directory.restore_result(result);
+  InstanceFile::complete_file(directory, result);
+  verify_solution_file(directory, result, solution_path);
 }
 
 bool confirm_result(const JobDirectory& directory, std::uint32_t run_number) {

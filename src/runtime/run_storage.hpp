@@ -34,4 +34,9 @@ bool confirm_result(const JobDirectory& directory, std::uint32_t run_number);
 /// so.
 void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node);
 
+/// For a job that had ended before this process started. Rewrites the files for users that differ from
+/// `result`, and throws like verify_solution_file.
+void verify_output_files(const JobDirectory& directory, const ResultDocument& result,
+                         const std::string& solution_path);
+
 }  // namespace lifeline::detail

@@ -9,7 +9,9 @@ lifeline_add_layer(storage
     invocation_json.cpp
     job_description.cpp
     job_directory.cpp
+    job_directory_guard.cpp
     job_identity.cpp
+    job_stamp.cpp
     json_members.cpp
     key_version_choice.cpp
     log_file.cpp

@@ -1,14 +1,19 @@
 #include "storage/directory_access.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <system_error>
 
 #include "os/console.hpp"
+#include "os/exit_code.hpp"
 #include "os/files.hpp"
+#include "storage/job_description.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -27,6 +32,46 @@ uid_t find_own_user_id(const std::filesystem::path& directory) {
   return read_required_status(file.get_path()).st_uid;
 }
 
+bool has_several_users(const std::filesystem::path& directory, const struct stat& status) {
+  return (status.st_mode & S_ISVTX) != 0 ||
+         std::ranges::any_of(list_directory(directory), [&](const std::string& name) {
+           struct stat entry{};
+           return ::lstat((directory / name).c_str(), &entry) == 0 && entry.st_uid != status.st_uid &&
+                  entry.st_uid != ::geteuid();
+         });
+}
+
+bool is_name_of_job(const std::string& name) {
+  constexpr std::size_t fingerprint_size = 32;
+  constexpr std::string_view problem_prefix = "problem-";
+  return !parse_numbered_names({name}, "run-").empty() ||
+         (name.starts_with(problem_prefix) && name.size() == problem_prefix.size() + fingerprint_size);
+}
+
+/// A node with seeds leaves some of these files without a run.
+bool is_user_file(const std::filesystem::path& path) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 3> first_bytes_by_name{
+      {{"progress.json", R"({"run_number":)"},
+       {"timeline.jsonl", R"({"unix_time_ns":)"},
+       {"instances.jsonl", R"({"index":)"}}};
+  if (path.filename() == "job.json") {
+    const std::string text = read_file_if_present(path).value_or("");
+    return !text.empty() && !parse_job_description(text);
+  }
+  if (path.filename() == "epoch") {
+    const off_t size = read_required_status(path).st_size;
+    return size != 0 && size != sizeof(std::uint64_t);
+  }
+  for (const auto& [name, expected_bytes] : first_bytes_by_name) {
+    if (path.filename() == name) {
+      std::string bytes(expected_bytes.size(), '\0');
+      FileDescriptor(path, O_RDONLY).read_range(0, bytes);
+      return !expected_bytes.starts_with(bytes);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void check_directory_owner(const std::filesystem::path& path) {
@@ -42,14 +87,53 @@ void check_directory_owner(const std::filesystem::path& path) {
       path.string(), status.st_uid));
 }
 
-void restrict_write_access(const std::filesystem::path& path) {
+void restrict_access(const std::filesystem::path& path, bool is_new_job) {
+  const struct stat status = read_required_status(path);
+  const bool may_be_shared = !is_new_job && (status.st_mode & S_IRWXO) == 0;
+  mode_t removed_mode = status.st_mode & (may_be_shared ? S_IWGRP : S_IRWXG | S_IRWXO);
+  if ((removed_mode & ~shared_write_mode) != 0 && has_several_users(path, status)) {
+    print_diagnostic(fmt::format(
+        "warning: other users use {}, so they can read the job; give a directory of its own as --job-dir",
+        path.string()));
+    removed_mode = can_others_replace_files(status) ? removed_mode & shared_write_mode : 0;
+  }
   // A mount that ignores modes also decides alone who has access.
-  if (const struct stat status = read_required_status(path);
-      can_others_replace_files(status) &&
-      ::chmod(path.c_str(), status.st_mode & ALLPERMS & ~shared_write_mode) == 0 &&
-      !can_others_replace_files(read_required_status(path))) {
+  if (removed_mode == 0 || ::chmod(path.c_str(), status.st_mode & ALLPERMS & ~removed_mode) != 0 ||
+      (read_required_status(path).st_mode & removed_mode) != 0) {
+    return;
+  }
+  if ((removed_mode & shared_write_mode) != 0) {
     print_diagnostic(
         fmt::format("only the owner may change a job, so others can no longer write to {}", path.string()));
+  }
+  if ((removed_mode & ~shared_write_mode) != 0) {
+    print_diagnostic(fmt::format("only its owner can now read {}; `lifeline share` opens a job to a group",
+                                 path.string()));
+  }
+}
+
+bool is_reserved_name(const std::string& name) {
+  constexpr std::array<std::string_view, 11> names{"epoch",           "failed-task",   "instance-batches",
+                                                   "instances.jsonl", "job.json",      "partial-solutions",
+                                                   "processes.jsonl", "progress.json", "result.json",
+                                                   "timeline.jsonl",  "token"};
+  return is_name_of_job(name) || std::ranges::count(names, name) > 0;
+}
+
+void check_user_files(const std::filesystem::path& path) {
+  const std::vector<std::string> names = list_directory(path);
+  if (std::ranges::any_of(names, is_name_of_job)) {
+    return;
+  }
+  for (const std::string& name : names) {
+    // A job that has started since the listing may be writing the file.
+    if (is_user_file(path / name) && std::ranges::none_of(list_directory(path), is_name_of_job)) {
+      throw ArgumentError(
+          fmt::format("--job-dir: {} is no file of a job, and a job would overwrite it; give a new "
+                      "directory, or move the "
+                      "file",
+                      (path / name).string()));
+    }
   }
 }
 

@@ -1,8 +1,9 @@
-// Only the owner of a job may change it. Whoever owns a directory can replace its files, and so can whoever
-// may write to it, unless it is sticky.
+// Only the owner of a job may change it, or read it without `lifeline share`. Whoever owns a directory can
+// replace its files, and so can whoever may write to it, unless it is sticky.
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace lifeline::detail {
 
@@ -10,7 +11,14 @@ namespace lifeline::detail {
 /// so. Root may use any directory.
 void check_directory_owner(const std::filesystem::path& path);
 
-/// Removes the write permission of others, and says so.
-void restrict_write_access(const std::filesystem::path& path);
+/// Removes the permissions of the group and of others, and says so. Unless `is_new_job`, the group keeps the
+/// access that `lifeline share` gives. Only warns about read access to a directory that several users use.
+void restrict_access(const std::filesystem::path& path, bool is_new_job);
+
+/// Whether a job may create an entry `name` in its directory.
+bool is_reserved_name(const std::string& name);
+
+/// Throws ArgumentError if the directory holds no job, but a file that a job would overwrite.
+void check_user_files(const std::filesystem::path& path);
 
 }  // namespace lifeline::detail

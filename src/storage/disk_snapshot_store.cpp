@@ -41,8 +41,8 @@ std::optional<std::string> capture_error(const Operation& operation) {
 /// The section functions run on the snapshot thread only.
 class DiskSnapshotStore::Writer {
  public:
-  Writer(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint)
-      : directory_(directory.bind_to_run_nonce(run_number)),
+  Writer(JobDirectory directory, std::uint32_t run_number, std::string problem_fingerprint)
+      : directory_(std::move(directory)),
         files_(directory_),
         run_number_(run_number),
         problem_fingerprint_(std::move(problem_fingerprint)) {}
@@ -90,7 +90,6 @@ class DiskSnapshotStore::Writer {
 
   void write_manifest(const SnapshotManifest& manifest) {
     const std::optional<std::string> error = capture_error([&] {
-      directory_.check_run_is_own();
       if (!has_synced_run_) {
         files_.sync_run(run_number_, problem_fingerprint_);
         has_synced_run_ = true;
@@ -123,7 +122,6 @@ class DiskSnapshotStore::Writer {
   void prepare_file(const std::filesystem::path& snapshot_path, const ShardHeader& header) {
     if (!file_) {
       directory_.check_run_is_unmixed(run_number_);  // The file may be that of the other job.
-      directory_.check_run_is_own();
     }
     const std::uint64_t required_space = size_ == 0 ? required_space_.load() : 0;
     if ((header.shard == root_shard || required_space > 0) &&

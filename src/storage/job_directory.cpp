@@ -9,12 +9,14 @@
 #include <array>
 #include <charconv>
 
+#include "os/console.hpp"
 #include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/json_text.hpp"
 #include "os/system.hpp"
 #include "storage/directory_access.hpp"
 #include "storage/invocation_json.hpp"
+#include "storage/restart_approval.hpp"
 #include "transport/address.hpp"
 
 namespace lifeline::detail {
@@ -82,14 +84,15 @@ namespace {
 constexpr const char* token_name = "token";
 constexpr const char* description_name = "job.json";
 constexpr const char* result_name = "result.json";
-constexpr const char* replaced_result_name = "replaced-result.json";
+constexpr const char* result_copy_name = "finished.json";
 constexpr const char* contacts_name = "contacts.json";
 constexpr const char* run_end_name = "end.json";
 constexpr std::string_view run_prefix = "run-";
 constexpr std::string_view problem_prefix = "problem-";
 constexpr std::string_view nonce_prefix = "nonce-";
-constexpr std::string_view pending_prefix = ".pending-";
-constexpr std::size_t min_stored_token_size = 32;
+/// Not hidden, so that `rm -r DIR/*` revokes the writes that would reach the next job there.
+constexpr std::string_view pending_prefix = "pending-";
+constexpr std::size_t min_token_size = 32;
 constexpr std::size_t max_token_file_size = 4096;
 
 template <typename Record>
@@ -177,25 +180,47 @@ bool contains_name(const std::vector<std::string>& names, std::string_view name)
 std::optional<ResultDocument> parse_own_result(std::string text,
                                                const std::optional<JobDescription>& description) {
   std::optional<ResultDocument> result = parse_result_document(std::move(text));
-  const bool is_foreign =
-      result && description && describe_mismatch(description->fingerprints, result->fingerprints);
-  return is_foreign ? std::nullopt : std::move(result);
+  if (!result || !description) {
+    return result;
+  }
+  Fingerprints expected = description->fingerprints;
+  // A backup may have brought job.json of a build that `lifeline restart --accept-build` has replaced since.
+  if (result->state == RunState::finished && result->run_number > description->run_number &&
+      expected.job_id.is_known() && expected.job_id.lineage == result->fingerprints.job_id.lineage) {
+    expected.program.clear();
+  }
+  return describe_mismatch(expected, result->fingerprints) ? std::nullopt : std::move(result);
 }
 
-/// Links result.json to the first name that is free or refers to it. It may be another job's only copy.
-void keep_replaced_result(const std::filesystem::path& directory) {
-  std::filesystem::path path = directory / replaced_result_name;
-  for (unsigned number = 2; has_shared_file(path) && !are_same_file(directory / result_name, path);
-       ++number) {
-    path = directory / fmt::format("{}.{}", replaced_result_name, number);
+/// Links `path` to the first name `replaced-*` that is free or refers to it, and returns that. The file may
+/// be the only copy of another job or of the user.
+std::filesystem::path keep_replaced_file(const std::filesystem::path& path) {
+  const std::filesystem::path first_path = path.parent_path() / ("replaced-" + path.filename().native());
+  std::filesystem::path kept_path = first_path;
+  for (unsigned number = 2; has_shared_file(kept_path) && !are_same_file(path, kept_path); ++number) {
+    kept_path = fmt::format("{}.{}", first_path.native(), number);
   }
   try {
-    link_unless_present(directory / result_name, path);
+    link_unless_present(path, kept_path);
   } catch (const std::system_error& error) {
     if (error.code().value() != ENOENT) {  // Else `lifeline restart` has just deleted it.
       throw;
     }
   }
+  return kept_path;
+}
+
+/// Returns the answer of a run after that of the end in `state`, which a backup may have brought back.
+std::optional<ResultDocument> find_later_answer(const JobDirectory& directory, const DirectoryState& state) {
+  if (!state.result || state.result->state == RunState::finished) {
+    return std::nullopt;
+  }
+  for (std::uint32_t run = state.run_number; run > state.result->run_number; --run) {
+    if (std::optional<std::string> text = read_shared_file(directory.get_run_path(run) / result_copy_name)) {
+      return parse_own_result(std::move(*text), state.description);
+    }
+  }
+  return std::nullopt;
 }
 
 /// R132: returns the latest run of `directory` that has not replaced the run of `document`.
@@ -248,25 +273,6 @@ JobDirectory JobDirectory::restrict_to_run(std::uint32_t run_number) const {
   return directory;
 }
 
-JobDirectory JobDirectory::bind_to_run_nonce(std::uint32_t run_number) const {
-  JobDirectory directory = *this;
-  directory.bound_run_ = BoundRun{.number = run_number, .nonce = read_run_nonce(run_number)};
-  return directory;
-}
-
-void JobDirectory::check_run_is_own() const {
-  if (!bound_run_ || has_shared_file(get_nonce_path(bound_run_->number, bound_run_->nonce))) {
-    return;
-  }
-  // The new job has either its own run with this number, or only earlier runs.
-  const std::uint32_t latest_run_number = read_unchecked_state().run_number;
-  if (!list_run_nonces(bound_run_->number).empty() ||
-      (bound_run_->nonce != 0 && latest_run_number > 0 && latest_run_number < bound_run_->number)) {
-    throw std::runtime_error(
-        fmt::format("{} now belongs to another job", get_run_path(bound_run_->number).string()));
-  }
-}
-
 void JobDirectory::check_run_is_latest(std::uint32_t run_number) const {
   // The next run's directory may have been deleted, once job.json names a later one.
   const std::uint32_t latest_run_number =
@@ -287,7 +293,6 @@ void JobDirectory::check_run_is_unmixed(std::uint32_t run_number) const {
 }
 
 void JobDirectory::check_fence() const {
-  check_run_is_own();
   if (writer_run_number_) {
     check_run_is_latest(*writer_run_number_);
   }
@@ -355,6 +360,7 @@ void JobDirectory::create_directory() const {
     throw std::system_error(error.code(), action);
   }
   check_directory_owner(path_);
+  check_user_files(path_);
 }
 
 bool JobDirectory::has_other_owner() const {
@@ -429,6 +435,9 @@ DirectoryState JobDirectory::read_files_once() const {
     state.result = parse_own_result(std::move(*text), state.description);
     state.has_damaged_result = !state.result && !is_empty;
   }
+  if (std::optional<ResultDocument> answer = find_later_answer(*this, state)) {
+    state.result = std::move(answer);
+  }
   return state;
 }
 
@@ -462,7 +471,7 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
 }
 
 JobDescription JobDirectory::record_job(const JobDescription& description, BytesView problem) const {
-  restrict_write_access(path_);
+  restrict_access(path_, !read_description());
   const Fingerprints& given = description.fingerprints;
   const std::optional<JobDescription> existing = write_unless_intact(
       get_description_path(), format_job_description(description), {}, [this] { return read_description(); },
@@ -574,8 +583,14 @@ std::string JobDirectory::establish_token(const std::optional<std::string>& requ
   const std::filesystem::path path = path_ / token_name;
   const std::string stored_token = is_private_file(path) ? read_token().value_or("") : "";
   std::string token =
-      required_token.value_or(stored_token.size() >= min_stored_token_size ? stored_token : generate_token());
+      required_token.value_or(stored_token.size() >= min_token_size ? stored_token : generate_token());
   if (token != stored_token) {
+    // No run precedes the first, so the file is the user's.
+    if (writer_run_number_ == 1U && read_token().value_or(token) != token) {
+      check_fence();
+      print_diagnostic(fmt::format("{} is not the job's token, and is kept as {}", path.string(),
+                                   keep_replaced_file(path).filename().string()));
+    }
     replace_job_file(path, token + '\n', {.mode = 0600});
   }
   return token;
@@ -639,7 +654,27 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
                                         get_description_path().string(), *mismatch));
   }
   const JobDirectory writer = restrict_result_writer(*this, document);
-  return writer.write_result(std::move(document), [this] { return read_result(); });
+  ResultDocument stored = writer.write_result(std::move(document), [this] { return read_result(); });
+  // Only a job that `lifeline restart` has reopened can have a backup with another end.
+  if (stored.state == RunState::finished && read_restart_approval(*this, stored.run_number).run_number > 0) {
+    try {
+      replace_file(get_run_path(stored.run_number) / result_copy_name, stored.text, {.is_durable = true});
+    } catch (const std::system_error& error) {
+      print_diagnostic(fmt::format("warning: the result has no second copy: {}", error.what()));
+    }
+  }
+  return stored;
+}
+
+void JobDirectory::restore_result(const ResultDocument& document) const {
+  if (document.state != RunState::finished ||
+      !has_shared_file(get_run_path(document.run_number) / result_copy_name)) {
+    return;
+  }
+  if (const std::optional<ResultDocument> stored = read_result();
+      stored && stored->state != RunState::finished) {
+    replace_job_file(get_result_path(), document.text, {.is_durable = true});
+  }
 }
 
 std::string JobDirectory::read_result_fingerprint() const {
@@ -658,7 +693,7 @@ std::optional<ResultDocument> JobDirectory::read_private_result(
 
 ResultDocument JobDirectory::record_private_result(ResultDocument document,
                                                    const std::string& earlier_fingerprint) const {
-  restrict_write_access(path_);
+  restrict_access(path_, false);
   const JobId job_id = document.fingerprints.job_id;
   const DirectoryState state = read_unchecked_state();
   // A foreign result.json would keep an unfinished job of this directory from resuming.
@@ -687,7 +722,7 @@ ResultDocument JobDirectory::write_result(
     const bool has_content = status && S_ISREG(status->st_mode) && status->st_size > 0;
     std::optional<ResultDocument> result = read_own_result();
     if (!result && has_content) {
-      keep_replaced_result(path_);
+      keep_replaced_file(get_result_path());
     }
     return result;
   };
@@ -745,8 +780,11 @@ std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const 
 
 std::string read_token_file(const std::filesystem::path& path) {
   std::optional<std::string> token = parse_token(read_file(path, max_token_file_size));
-  if (!token) {
-    throw std::runtime_error(fmt::format("{} is empty", path.string()));
+  if (!token || token->size() < min_token_size) {
+    throw std::runtime_error(fmt::format(
+        "{} {}, and whoever guesses the token controls the job; write at least {} random characters, as with "
+        "`openssl rand -hex 32`",
+        path.string(), token ? "is too short" : "is empty", min_token_size));
   }
   return std::move(*token);
 }

@@ -8,12 +8,14 @@
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
 //   run-N/has-seed-members  empty; present once run N has had a member without this directory
-//   .pending-N-*          a new job.json or token, which a process of run N is about to rename
+//   run-N/from-root       empty; present if `lifeline restart --from-root` has claimed run N
+//   run-N/finished.json   a copy of result.json, if run N has finished a job that had ended before
+//   pending-N-*           a new file of all runs, which a process of run N is about to rename
 //   result.json           present if the job has ended
 //   replaced-result.json  the damaged or foreign file that result.json has replaced; later ones get a suffix
 //
 // recovery_files.hpp lists the snapshots and logs, and solution_parts.hpp the partial solution files.
-// instance-batches/ holds the appends to instances.jsonl, in order.
+// instance-batches/ holds the latest append to instances.jsonl.
 //
 // The only synchronization is exclusive creation, with mkdir and link, and no file time is read. Both are
 // reliable on NFS. A damaged file counts as absent, unless that could lose work or an answer (R25).
@@ -95,14 +97,6 @@ class JobDirectory {
   /// throw SupersededError if a later run exists, and take no effect once that run has been claimed (R65).
   [[nodiscard]] JobDirectory restrict_to_run(std::uint32_t run_number) const;
 
-  /// Returns this directory for a member of `run_number`, whose nonce it records for check_run_is_own. That
-  /// check becomes part of the fence of each write of job.json.
-  [[nodiscard]] JobDirectory bind_to_run_nonce(std::uint32_t run_number) const;
-
-  /// R71: throws std::runtime_error if the directory was deleted or moved after bind_to_run_nonce, and a new
-  /// job has its path. Does nothing without bind_to_run_nonce.
-  void check_run_is_own() const;
-
   /// Throws SupersededError if a run follows `run_number`.
   void check_run_is_latest(std::uint32_t run_number) const;
 
@@ -118,7 +112,7 @@ class JobDirectory {
   [[nodiscard]] std::filesystem::path get_result_path() const;
 
   /// Creates the directory, which only its owner can read, and its parents if needed. Throws ArgumentError if
-  /// the path does not allow that, and like check_directory_owner.
+  /// the path does not allow that, and like check_directory_owner and check_user_files.
   void create_directory() const;
 
   /// Whether the directory has a token that this user cannot read.
@@ -190,6 +184,9 @@ class JobDirectory {
   /// restrict_to_run(document.run_number).
   ResultDocument record_result(ResultDocument document) const;
 
+  /// For the result of read_state(). Rewrites result.json if a backup has replaced it with an earlier end.
+  void restore_result(const ResultDocument& document) const;
+
   /// Returns the fingerprint of the text of result.json, which is empty if the file is absent.
   [[nodiscard]] std::string read_result_fingerprint() const;
 
@@ -201,17 +198,16 @@ class JobDirectory {
   /// Like record_result, with read_private_result().
   ResultDocument record_private_result(ResultDocument document, const std::string& earlier_fingerprint) const;
 
+  /// Creates or replaces a file that all runs share, with the fence of restrict_to_run.
+  void replace_job_file(const std::filesystem::path& path, std::string_view contents,
+                        WriteOptions options) const;
+
   /// Has the fence of restrict_to_run.
   void delete_result() const;
   /// Links result.json into the directory of `run_number`.
   void keep_damaged_result(std::uint32_t run_number) const;
 
  private:
-  struct BoundRun {
-    std::uint32_t number = 0;
-    std::uint64_t nonce = 0;
-  };
-
   [[nodiscard]] DirectoryState read_files_once() const;
   void sync_own_name() const;
   void check_fence() const;
@@ -222,20 +218,18 @@ class JobDirectory {
   /// unless `may_replace`.
   [[nodiscard]] bool write_job_file(const std::filesystem::path& path, std::string_view contents,
                                     WriteOptions options, bool may_replace) const;
-  void replace_job_file(const std::filesystem::path& path, std::string_view contents,
-                        WriteOptions options) const;
 
   std::filesystem::path path_;
   bool is_temporary_;
   std::optional<std::uint32_t> writer_run_number_;
-  std::optional<BoundRun> bound_run_;
 };
 
 /// Returns the problem of the job in `directory`, if there is one. Throws std::runtime_error if its file is
 /// missing or damaged.
 std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const DirectoryState& state);
 
-/// Returns the file's contents without surrounding whitespace. Throws std::runtime_error if nothing remains.
+/// Returns the file's contents without surrounding whitespace. Throws std::runtime_error if too little
+/// remains.
 std::string read_token_file(const std::filesystem::path& path);
 
 }  // namespace lifeline::detail

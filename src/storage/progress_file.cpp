@@ -4,6 +4,7 @@
 
 #include "lifeline/arguments.hpp"
 #include "os/files.hpp"
+#include "storage/job_stamp.hpp"
 #include "storage/json_members.hpp"
 
 namespace lifeline::detail {
@@ -32,6 +33,29 @@ void visit_outer_fields(auto& progress, const auto& visit) {
   visit("ended_instances", progress.ended_instances);
 }
 
+std::optional<ProgressReport> read_report(const JobDirectory& directory, JobId job_id) {
+  const std::string text = read_shared_file(get_progress_path(directory)).value_or("");
+  if (const std::optional<JobId> stamp = read_job_stamp(text);
+      !stamp || are_different_lineages(*stamp, job_id)) {
+    return std::nullopt;
+  }
+  try {
+    ProgressReport report{.run_number = parse_number<std::uint32_t>(find_member_text(text, "run_number")),
+                          .epoch = Epoch(parse_number<std::uint64_t>(find_member_text(text, "epoch"))),
+                          .sequence = parse_number<std::uint64_t>(find_member_text(text, "sequence")),
+                          .task_count = parse_number<std::uint64_t>(find_member_text(text, "task_count"))};
+    const std::string incumbent = find_member_text(text, "incumbent");
+    report.progress.value = find_member_text(incumbent, "value");
+    report.progress.witness = find_member_text(incumbent, "witness");
+    visit_outer_fields(report.progress, [&](std::string_view name, std::string& field) {
+      field = find_member_text(text, name);
+    });
+    return report;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::string add_progress_members(std::string object_text, const SearchProgress& progress) {
@@ -58,29 +82,24 @@ std::string format_progress_fields(const SearchProgress& progress) {
 }
 
 std::optional<ProgressReport> read_progress_file(const JobDirectory& directory) {
-  const std::string text = read_shared_file(get_progress_path(directory)).value_or("");
-  try {
-    ProgressReport report{.run_number = parse_number<std::uint32_t>(find_member_text(text, "run_number")),
-                          .epoch = Epoch(parse_number<std::uint64_t>(find_member_text(text, "epoch"))),
-                          .sequence = parse_number<std::uint64_t>(find_member_text(text, "sequence")),
-                          .task_count = parse_number<std::uint64_t>(find_member_text(text, "task_count"))};
-    const std::string incumbent = find_member_text(text, "incumbent");
-    report.progress.value = find_member_text(incumbent, "value");
-    report.progress.witness = find_member_text(incumbent, "witness");
-    visit_outer_fields(report.progress, [&](std::string_view name, std::string& field) {
-      field = find_member_text(text, name);
-    });
-    return report;
-  } catch (const InputError&) {
-    return std::nullopt;
-  }
+  return read_report(directory, read_job_id(directory));
 }
 
-void write_progress_file(const JobDirectory& directory, const ProgressReport& report) {
+void store_progress_report(const JobDirectory& directory, JobId job_id, const ProgressReport& report) {
+  if (const std::optional<ProgressReport> stored = read_report(directory, job_id);
+      stored && stored->run_number == report.run_number && stored->get_version() >= report.get_version()) {
+    return;
+  }
   const std::string text =
       fmt::format(R"({{"run_number":{},"epoch":{},"sequence":{},"task_count":{}}})", report.run_number,
                   to_number(report.epoch), report.sequence, report.task_count);
-  replace_file(get_progress_path(directory), add_progress_members(text, report.progress) + '\n');
+  directory.restrict_to_run(report.run_number)
+      .replace_job_file(get_progress_path(directory),
+                        add_job_stamp(add_progress_members(text, report.progress), job_id) + '\n', {});
+}
+
+void delete_progress_file(const JobDirectory& directory) {
+  remove_files(get_progress_path(directory));
 }
 
 }  // namespace lifeline::detail

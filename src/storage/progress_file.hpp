@@ -13,9 +13,13 @@ std::string add_progress_members(std::string object_text, const SearchProgress& 
 /// Returns one "name: value" line for each known field.
 std::string format_progress_fields(const SearchProgress& progress);
 
-/// Returns nothing if the file is absent or damaged.
+/// Returns nothing if the file is absent, damaged or that of another job than job.json.
 std::optional<ProgressReport> read_progress_file(const JobDirectory& directory);
 
-void write_progress_file(const JobDirectory& directory, const ProgressReport& report);
+/// Writes the file, unless it has `report` or a later one of the same run. Throws SupersededError if
+/// `directory` has a later run.
+void store_progress_report(const JobDirectory& directory, JobId job_id, const ProgressReport& report);
+
+void delete_progress_file(const JobDirectory& directory);
 
 }  // namespace lifeline::detail

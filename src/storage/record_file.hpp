@@ -12,7 +12,7 @@
 
 namespace lifeline::detail {
 
-inline constexpr std::uint32_t snapshot_format_version = 4;
+inline constexpr std::uint32_t snapshot_format_version = 5;
 
 /// An intact file has a format version that this release does not know.
 class UnsupportedVersionError : public std::runtime_error {

@@ -104,8 +104,7 @@ void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotMan
                                      const std::string& problem_fingerprint) const {
   directory_->check_run_is_unmixed(run_number);
   sync_path(directory_->get_run_path(run_number));  // The name of the snapshot's directory.
-  write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint,
-                      [this] { directory_->check_run_is_own(); });
+  write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
   catalog_.add_snapshot({run_number, manifest.id});
   directory_->check_run_is_latest(run_number);
 }
@@ -116,7 +115,6 @@ std::uint32_t RecoveryFiles::delete_covered_logs(std::uint32_t run_number,
   if (!description || description->run_number != run_number || description->snapshots.empty()) {
     return first_run_number;
   }
-  directory_->check_run_is_own();
   const SnapshotName oldest_snapshot = description->snapshots.back();
   for (std::uint32_t run = first_run_number; run <= oldest_snapshot.run_number; ++run) {
     const fs::path run_path = directory_->get_run_path(run);
@@ -234,6 +232,9 @@ RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
           fmt::format("{} is missing or damaged", (run_path.filename() / log_index_name).string()));
     }
     add_logs(point, run, index.value_or(LogFileIndex{}));
+  }
+  for (const SnapshotName snapshot : point.unlisted_object_snapshots) {
+    point.log_losses.insert(fmt::format("replies to clients may depend on {}", describe_snapshot(snapshot)));
   }
   for (const std::string& loss : point.log_losses) {
     point.loss_warnings.push_back(

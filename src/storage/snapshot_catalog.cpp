@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 using SnapshotSet = std::set<SnapshotName, std::greater<>>;
 
 constexpr std::size_t kept_snapshot_count = 2;
+constexpr const char* root_start_marker_name = "from-root";
 
 [[noreturn]] void throw_unreadable_work(std::string_view cause) {
   throw UnreadableJobError(fmt::format(
@@ -67,13 +68,31 @@ std::vector<SnapshotName> SnapshotCatalog::list_complete_snapshots(std::uint32_t
   return snapshots;
 }
 
-std::optional<SnapshotName> SnapshotCatalog::find_any_snapshot() const {
+std::optional<SnapshotName> SnapshotCatalog::find_any_snapshot(std::uint32_t first_run_number) const {
   for (const std::uint32_t run_number : directory_->list_run_numbers()) {
-    if (const std::vector<SnapshotName> snapshots = list_snapshots(run_number); !snapshots.empty()) {
+    if (const std::vector<SnapshotName> snapshots = list_snapshots(run_number);
+        run_number >= first_run_number && !snapshots.empty()) {
       return snapshots.front();
     }
   }
   return std::nullopt;
+}
+
+void SnapshotCatalog::discard_earlier_runs(std::uint32_t run_number) const {
+  replace_file(directory_->get_run_path(run_number) / root_start_marker_name, "", {.is_durable = true});
+  sync_path(directory_->get_run_path(run_number));
+}
+
+std::uint32_t SnapshotCatalog::find_first_unlisted_run(const JobDescription& description,
+                                                       std::uint32_t last_run_number) const {
+  if (description.run_number > 0) {
+    return description.run_number;
+  }
+  std::uint32_t run = std::max(last_run_number, 1U);
+  while (run > 1 && !has_shared_file(directory_->get_run_path(run) / root_start_marker_name)) {
+    --run;
+  }
+  return run;
 }
 
 std::optional<SnapshotName> SnapshotCatalog::find_latest_snapshot() const {
@@ -83,7 +102,8 @@ std::optional<SnapshotName> SnapshotCatalog::find_latest_snapshot() const {
   if (!description.snapshots.empty()) {
     latest = description.snapshots.front();
   }
-  for (std::uint32_t run = std::max(description.run_number, 1U); run <= state.run_number; ++run) {
+  for (std::uint32_t run = find_first_unlisted_run(description, state.run_number); run <= state.run_number;
+       ++run) {
     for (const SnapshotName snapshot : list_complete_snapshots(run)) {
       latest = std::max(latest, std::optional(snapshot));
     }
@@ -117,7 +137,8 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
   SnapshotChoice choice;
   SnapshotSet candidates(description.snapshots.begin(), description.snapshots.end());
   // A run can end between the write of a manifest and that of the list.
-  for (std::uint32_t run = std::max(description.run_number, 1U); run <= last_run_number; ++run) {
+  const std::uint32_t first_run_number = find_first_unlisted_run(description, last_run_number);
+  for (std::uint32_t run = first_run_number; run <= last_run_number; ++run) {
     for (const SnapshotName snapshot : list_snapshots(run)) {
       if (!has_list || has_manifest(snapshot)) {
         candidates.insert(snapshot);
@@ -129,8 +150,12 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
   for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
     const fs::path path = get_snapshot_path(*candidate);
     std::string cause = fmt::format("{}: the file is missing", manifest_name);
+    const bool is_unlisted =
+        is_written_by_founder && std::ranges::count(description.snapshots, *candidate) == 0;
+    bool may_have_objects = true;
     try {
       if (auto state = read_snapshot(path, candidate->run_number, description.fingerprints.problem)) {
+        may_have_objects = std::ranges::count(state->shards, ShardKind::objects, &ShardConfig::kind) > 0;
         if (state->snapshot.id != candidate->id) {
           throw DecodeError(
               fmt::format("{}: it belongs to snapshot {}", manifest_name, to_number(state->snapshot.id)));
@@ -142,8 +167,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
           throw DecodeError(fmt::format("{}: another build, {}, has saved it", manifest_name, program));
         }
         // The backup that brought an older job.json may also have the partial file of an older snapshot.
-        if (is_written_by_founder && std::ranges::count(description.snapshots, *candidate) == 0 &&
-            has_damaged_partial_file(*directory_, description, *candidate, last_run_number)) {
+        if (is_unlisted && has_damaged_partial_file(*directory_, description, *candidate, last_run_number)) {
           throw DecodeError("its partial solution file is missing or was changed");
         }
         choice.state = std::move(*state);
@@ -155,6 +179,9 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
       cause = error.what();
     }
     choice.damaged_snapshots.push_back(*candidate);
+    if (has_list && is_unlisted && may_have_objects) {
+      choice.unlisted_object_snapshots.push_back(*candidate);
+    }
     choice.lacks_listed_snapshot |= !has_shared_file(path);
     choice.warnings.push_back(fmt::format("{} is damaged ({}) and stays in {}", describe_snapshot(*candidate),
                                           cause, path.string()));
@@ -162,7 +189,8 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
   if (!choice.warnings.empty()) {
     throw_unreadable_work(fmt::to_string(fmt::join(choice.warnings, "; ")));
   }
-  if (const std::optional<SnapshotName> snapshot = has_list ? std::nullopt : find_any_snapshot()) {
+  if (const std::optional<SnapshotName> snapshot =
+          has_list ? std::nullopt : find_any_snapshot(first_run_number)) {
     throw_unreadable_work(fmt::format("{} is missing before {}",
                                       directory_->get_run_path(last_run_number + 1).string(),
                                       get_snapshot_path(*snapshot).string()));
@@ -219,7 +247,6 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
   }
   for (const SnapshotName displaced : std::ranges::subrange(first_displaced, snapshots.end())) {
     if (displaced.run_number == snapshot.run_number) {
-      directory_->check_run_is_own();
       discard_files(get_snapshot_path(displaced) / manifest_name);
     } else {
       delete_snapshots({displaced});
@@ -234,7 +261,6 @@ void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
     return;
   }
   for (const SnapshotName failed_snapshot : snapshots) {
-    directory_->check_run_is_own();
     try {
       discard_unpublished_snapshot(get_snapshot_path(failed_snapshot));
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next snapshot repeats it.
@@ -244,7 +270,6 @@ void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
 
 void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshots) const {
   for (const SnapshotName snapshot : snapshots) {
-    directory_->check_run_is_own();
     // The manifest goes first, so that an interrupted deletion does not look like a damaged snapshot.
     discard_files(get_snapshot_path(snapshot) / manifest_name);
     discard_files(get_snapshot_path(snapshot));

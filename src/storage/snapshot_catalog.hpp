@@ -21,7 +21,10 @@ struct SnapshotChoice {
   std::vector<std::string> warnings;            ///< One for each snapshot that was passed over.
   std::vector<SnapshotName> damaged_snapshots;  ///< Those snapshots, latest first.
   bool lacks_listed_snapshot = false;           ///< The whole directory of one of those is missing.
-  std::vector<SnapshotName> failed_snapshots;   ///< Their run ended before it had completed them.
+  /// Those that are later than job.json and may have object shards. A backup has then replaced job.json, and
+  /// so also the index of the client logs.
+  std::vector<SnapshotName> unlisted_object_snapshots;
+  std::vector<SnapshotName> failed_snapshots;  ///< Their run ended before it had completed them.
 
   /// Returns {} for the root tasks.
   [[nodiscard]] SnapshotName get_origin() const {
@@ -58,6 +61,10 @@ class SnapshotCatalog {
   void record_choice(JobDescription description, std::uint32_t run_number,
                      const SnapshotChoice& choice) const;
 
+  /// Records beside job.json, which may be lost, that the snapshots of the runs before `run_number` are no
+  /// part of the job.
+  void discard_earlier_runs(std::uint32_t run_number) const;
+
   /// Lists a snapshot whose manifest is durable, and deletes those that it displaces. Those of the same
   /// run only lose their manifest, and so await delete_failed_snapshots(). Does nothing in a superseded run.
   void add_snapshot(SnapshotName snapshot) const;
@@ -69,7 +76,10 @@ class SnapshotCatalog {
   void delete_snapshots(const std::vector<SnapshotName>& snapshots) const;
   [[nodiscard]] std::vector<SnapshotName> list_snapshots(std::uint32_t run_number) const;
   [[nodiscard]] bool has_manifest(SnapshotName snapshot) const;
-  [[nodiscard]] std::optional<SnapshotName> find_any_snapshot() const;
+  [[nodiscard]] std::optional<SnapshotName> find_any_snapshot(std::uint32_t first_run_number = 0) const;
+  /// Returns the first run that may have a snapshot of the job which `description` does not list.
+  [[nodiscard]] std::uint32_t find_first_unlisted_run(const JobDescription& description,
+                                                      std::uint32_t last_run_number) const;
   [[nodiscard]] bool may_delete_snapshots(std::uint32_t run_number) const;
 
   const JobDirectory* directory_;

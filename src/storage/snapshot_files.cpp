@@ -99,7 +99,7 @@ fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {
 /// R25: the writer creates its pending file and then looks for the discard marker. A deletion creates the
 /// marker and then removes the pending files. So the rename either precedes the deletion's check, or fails.
 void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& manifest,
-                         const std::string& problem_fingerprint, const std::function<void()>& check_fence) {
+                         const std::string& problem_fingerprint) {
   const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
                                    encode(served_key_version.load())};
   const TemporaryFile file(snapshot_path / manifest_name);
@@ -119,11 +119,8 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
       }
     }
   }
-  check_fence();
   link_base_files(snapshot_path, manifest);
   sync_path(snapshot_path);
-  // If the job directory is replaced after the check, the rename finds no source and has no effect.
-  check_fence();
   file.rename_to(snapshot_path / manifest_name);
   sync_path(snapshot_path);
 }

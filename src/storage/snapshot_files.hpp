@@ -22,9 +22,9 @@ std::filesystem::path get_snapshot_path(const std::filesystem::path& run_path, S
 std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_path, NodeId writer);
 
 /// Makes the snapshot of the job that this process serves durable, except for the name of its directory.
-/// Throws std::runtime_error if a file is missing. `check_fence` throws if `snapshot_path` must not change.
+/// Throws std::runtime_error if a file is missing.
 void write_manifest_file(const std::filesystem::path& snapshot_path, const SnapshotManifest& manifest,
-                         const std::string& problem_fingerprint, const std::function<void()>& check_fence);
+                         const std::string& problem_fingerprint);
 
 /// Deletes a snapshot unless it has a manifest, also one that write_manifest_file() adds concurrently.
 void discard_unpublished_snapshot(const std::filesystem::path& snapshot_path);

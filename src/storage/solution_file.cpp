@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -13,6 +14,9 @@ namespace {
 
 /// The part of the 5 s after the last task that the publication may spend on reading the file.
 constexpr Duration publication_read_timeout = std::chrono::seconds(2);
+
+/// SolutionService spreads them over 10 s.
+constexpr unsigned max_retry_count = 40;
 
 /// Opens `path`, which revalidates its size on NFS, and checks that it holds `min_size` to `max_size` bytes.
 void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
@@ -109,8 +113,10 @@ void SolutionFile::remove_parts() const {
 }
 
 void DiskSolutionStore::start_opening(const JobDefinition& job, WrittenSolutions written) {
+  // A takeover may copy the file, so each attempt would fill a disk that is too small for that.
   start_operation(
-      job, [written = std::move(written)](const SolutionFile& file) { return file.open_file(written); });
+      job, [written = std::move(written)](const SolutionFile& file) { return file.open_file(written); },
+      false);
 }
 
 void DiskSolutionStore::start_write(const JobDefinition& job, SolutionWrite write) {
@@ -124,18 +130,37 @@ void DiskSolutionStore::start_publication(const JobDefinition& job, const Soluti
   });
 }
 
-void DiskSolutionStore::start_operation(const JobDefinition& job, Operation operation) {
+void DiskSolutionStore::start_operation(const JobDefinition& job, Operation operation, bool waits_for_space) {
   is_busy_ = true;
   disk_thread_.post_operation(
-      [this, file = SolutionFile(job, job_directory_), operation = std::move(operation)] {
-        try {
-          completion_ = {.digest = operation(file)};
-        } catch (const std::exception& error) {
-          completion_ = {.error = fmt::format("--solutions: {}", error.what())};
-        }
+      [this, file = SolutionFile(job, job_directory_), operation = std::move(operation), waits_for_space] {
+        completion_ = run_operation(file, operation, waits_for_space);
         is_busy_ = false;
         send_notification();
       });
+}
+
+SolutionStore::Completion DiskSolutionStore::run_operation(const SolutionFile& file,
+                                                           const Operation& operation, bool waits_for_space) {
+  const unsigned failure_count = std::exchange(failure_count_, 0);
+  try {
+    return {.digest = operation(file)};
+  } catch (const std::system_error& error) {
+    const int number = error.code().value();
+    const bool is_full = number == ENOSPC || number == EDQUOT;
+    const bool may_recover = is_full || number == EIO || number == ESTALE;
+    if (!(is_full && waits_for_space) && (!may_recover || failure_count >= max_retry_count)) {
+      return {.error = fmt::format("--solutions: {}", error.what())};
+    }
+    if (failure_count == 0) {
+      print_diagnostic(
+          fmt::format("warning: the solutions wait, and the search may pause: {}", error.what()));
+    }
+    failure_count_ = failure_count + 1;
+    return {.needs_retry = true};
+  } catch (const std::exception& error) {
+    return {.error = fmt::format("--solutions: {}", error.what())};
+  }
 }
 
 }  // namespace lifeline::detail

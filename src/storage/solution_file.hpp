@@ -52,12 +52,15 @@ class DiskSolutionStore final : public SolutionStore {
  private:
   using Operation = std::function<std::optional<SolutionDigest>(const SolutionFile&)>;
 
-  void start_operation(const JobDefinition& job, Operation operation);
+  /// Unless `waits_for_space`, a full disk is retried only as often as an I/O error.
+  void start_operation(const JobDefinition& job, Operation operation, bool waits_for_space = true);
+  Completion run_operation(const SolutionFile& file, const Operation& operation, bool waits_for_space);
 
   const Program* program_;
   std::filesystem::path job_directory_;
   std::atomic<bool> is_busy_ = false;  ///< Passes `completion_` between the threads.
   Completion completion_;
+  unsigned failure_count_ = 0;  ///< Since the last success. Disk thread only.
   BackgroundThread disk_thread_;
 };
 

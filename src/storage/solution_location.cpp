@@ -9,6 +9,7 @@
 #include "os/console.hpp"
 #include "os/quantities.hpp"
 #include "os/signals.hpp"
+#include "storage/directory_access.hpp"
 #include "storage/solution_parts.hpp"
 #include "storage/solution_snapshot.hpp"
 #include "storage/solution_takeover.hpp"
@@ -187,6 +188,11 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                      .first_owned_run_number = run_number},
                         .job_directory_inode = read_inode_number(directory.get_path())};
   SolutionLocation& location = record.location;
+  if (const fs::path relative_path = fs::path(location.path).lexically_relative(location.job_directory);
+      !relative_path.empty() && is_reserved_name(*relative_path.begin())) {
+    throw ArgumentError(fmt::format("--solutions: the job directory needs {} for itself; give another path",
+                                    relative_path.begin()->string()));
+  }
   const SolutionRecord previous = description.solutions.value_or(SolutionRecord{});
   // Every copy of the job directory finds a file beside FILE, so only the unmoved original may change it.
   const bool owns_file_beside_path = !previous.location.is_in_job_directory &&

@@ -8,6 +8,7 @@
 
 #include "os/files.hpp"
 #include "os/json_text.hpp"
+#include "storage/job_stamp.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -53,7 +54,7 @@ void visit_objective_fields(auto& sample, const auto& visit) {
   visit("proven_bound", sample.proven_bound);
 }
 
-std::string format_sample(const TimelineSample& sample) {
+std::string format_sample(const TimelineSample& sample, JobId job_id) {
   nlohmann::ordered_json line;
   const auto write_field = [&line](const char* name, auto value) { line[name] = value; };
   visit_fields(sample, write_field);
@@ -63,7 +64,7 @@ std::string format_sample(const TimelineSample& sample) {
       write_field(name, *value);
     }
   });
-  return dump_json(line) + '\n';
+  return add_job_stamp(dump_json(line), job_id) + '\n';
 }
 
 std::optional<TimelineSample> parse_sample(const std::string& text) {
@@ -81,6 +82,26 @@ std::optional<TimelineSample> parse_sample(const std::string& text) {
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
+}
+
+/// If `job_id` is unknown, as in the directory of a node with seeds, the last line names the job.
+Timeline read_samples(const JobDirectory& directory, JobId job_id) {
+  std::istringstream lines(read_shared_file(get_timeline_path(directory)).value_or(""));
+  std::vector<std::pair<JobId, TimelineSample>> entries;
+  for (std::string line; std::getline(lines, line);) {
+    const std::optional<JobId> stamp = read_job_stamp(line);
+    if (const std::optional<TimelineSample> sample = stamp ? parse_sample(line) : std::nullopt) {
+      entries.emplace_back(*stamp, *sample);
+    }
+  }
+  Timeline timeline;
+  for (const auto& [stamp, sample] : entries) {
+    if (!are_different_lineages(stamp, job_id.is_known() ? job_id : entries.back().first)) {
+      timeline.push_back(sample);
+    }
+  }
+  sort_timeline(timeline);
+  return timeline;
 }
 
 }  // namespace
@@ -126,30 +147,25 @@ void downsample_timeline(Timeline& timeline, std::size_t max_sample_count) {
 }
 
 Timeline read_timeline(const JobDirectory& directory) {
-  std::istringstream lines(read_shared_file(get_timeline_path(directory)).value_or(""));
-  Timeline timeline;
-  for (std::string line; std::getline(lines, line);) {
-    if (const std::optional<TimelineSample> sample = parse_sample(line)) {
-      timeline.push_back(*sample);
-    }
-  }
-  sort_timeline(timeline);
-  return timeline;
+  return read_samples(directory, read_job_id(directory));
 }
 
-void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample) {
+void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample, JobId job_id) {
   const std::filesystem::path path = get_timeline_path(directory);
-  if (!write_fully(FileDescriptor(path, O_WRONLY | O_CREAT | O_APPEND).get_number(), format_sample(sample))) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
-  }
-  if (std::filesystem::file_size(path) > max_file_size) {
-    Timeline timeline = read_timeline(directory);
+  const std::string line = format_sample(sample, job_id);
+  const FileDescriptor file(path, O_WRONLY | O_CREAT | O_APPEND);
+  // A copy of the job directory may share the file through a hard link.
+  if (const struct stat status = file.read_status();
+      status.st_nlink > 1 || status.st_size + line.size() > max_file_size) {
+    Timeline timeline = read_samples(directory, job_id);
     downsample_timeline(timeline, retained_sample_count);
     std::string text;
     for (const TimelineSample& kept_sample : timeline) {
-      text += format_sample(kept_sample);
+      text += format_sample(kept_sample, job_id);
     }
-    replace_file(path, text);
+    directory.restrict_to_run(sample.run_number).replace_job_file(path, text + line, {});
+  } else if (!write_fully(file.get_number(), line)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
   }
 }
 

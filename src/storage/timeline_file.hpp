@@ -17,10 +17,11 @@ void sort_timeline(Timeline& timeline);
 /// spread in time. Keeps the first and the last one.
 void downsample_timeline(Timeline& timeline, std::size_t max_sample_count);
 
-/// Returns the sorted samples of the file, which may be absent, without damaged lines.
+/// Returns the sorted samples of the file, which may be absent, without the lines that are damaged or
+/// belong to another job.
 Timeline read_timeline(const JobDirectory& directory);
 
 /// Appends to the file, and thins it when it exceeds 1 MiB. Throws std::system_error.
-void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample);
+void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample, JobId job_id = {});
 
 }  // namespace lifeline::detail

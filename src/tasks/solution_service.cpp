@@ -13,6 +13,8 @@ constexpr std::uint64_t max_waiting_size = std::uint64_t{6} << 20U;
 /// and on the root shard.
 constexpr Duration job_write_interval = std::chrono::milliseconds(2);
 
+constexpr Duration retry_interval = std::chrono::milliseconds(250);
+
 const SolutionLog& get_solutions(const Primary& primary) {
   return get_task_machine(primary).get_solutions();
 }
@@ -69,8 +71,16 @@ bool SolutionService::poll_publication(const SolutionDigest& digest) {
   return store_ == nullptr || is_published_;
 }
 
+bool SolutionService::can_start_operation() {
+  return !operation_ && !error_ && !store_->is_busy() && context_.is_due(retry_time_);
+}
+
 void SolutionService::complete_operation(const Operation& operation,
                                          const SolutionStore::Completion& completion) {
+  if (completion.needs_retry) {
+    retry_time_ = context_.schedule_after(retry_interval);
+    return;
+  }
   if (operation.kind == Operation::Kind::publication) {
     error_ = completion.error;
     is_published_ = !error_;

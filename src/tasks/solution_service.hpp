@@ -18,7 +18,7 @@ class SolutionService {
         replication_(replication),
         store_(store != nullptr && store->is_enabled() ? store : nullptr) {}
 
-  /// Asks in `report` for the failure of the job if an operation on the file has failed.
+  /// Asks in `report` for the failure of the job if an operation on the file has failed for good.
   void poll(Report& report);
 
   /// Whether so many solutions wait that the workers must pause.
@@ -49,7 +49,7 @@ class SolutionService {
     SolutionDigest digest;
   };
 
-  [[nodiscard]] bool can_start_operation() const { return !operation_ && !error_ && !store_->is_busy(); }
+  bool can_start_operation();
   void complete_operation(const Operation& operation, const SolutionStore::Completion& completion);
   void poll_root(Primary& root);
   void poll_shard(Primary& primary);
@@ -65,6 +65,7 @@ class SolutionService {
   /// Each primary of the root shard opens the file, so that one that was lost is noticed without a write.
   OpenedFile opened_file_;
   Time next_request_time_{};
+  Time retry_time_{};
   std::optional<std::string> error_;
   bool is_published_ = false;
   bool is_file_verified_ = false;

@@ -44,6 +44,8 @@ class SolutionStore {
     /// Of the written ranges after an opening, and of the blocks after a write. After a publication, absent
     /// if there was no time to read the file.
     std::optional<SolutionDigest> digest;
+    /// The operation has failed without `error`, as on a full disk, and must be started again after a delay.
+    bool needs_retry = false;
   };
 
   virtual ~SolutionStore() = default;

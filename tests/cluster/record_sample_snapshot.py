@@ -23,7 +23,7 @@ PROGRAM = "lifeline-sample-search"
 SECOND_ROUND_PHASE_INDEX = 3
 # A register, two accumulators, two records, a table, a constant, a user's type and a chosen home.
 # Later versions also have the registry of constants.
-OBJECT_TYPE_COUNTS = {1: 9, 2: 10, 3: 10, 4: 10}
+OBJECT_TYPE_COUNTS = {1: 9, 2: 10, 3: 10, 4: 10, 5: 10}
 
 
 def has_every_feature(contents: SnapshotContents) -> bool:

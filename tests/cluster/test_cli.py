@@ -285,7 +285,7 @@ def test_launchers_on_several_machines_share_one_schedule(cluster):
     hosts = [f"127.0.0.{index}" for index in range(2, 7)]
     schedule = write_file(cluster, "schedule", "1s join 2\n2s leave 2 oldest\n3s join 1\n")
     options = ["--nodes", 2, "--workers", 1, "--schedule", schedule, "--hosts", ",".join(hosts), "--json"]
-    options += ["--token-file", write_file(cluster, "token", "secret"), "--start-time", time.time() + 0.5]
+    options += ["--token-file", write_file(cluster, "token", "secret" * 6), "--start-time", time.time() + 0.5]
     options += SMALL_TREE.get_timed_arguments(4, 4)
     with socket.create_server(("127.0.0.1", 0)) as port_reservation:
         for index, host in enumerate(hosts):

@@ -21,7 +21,7 @@ USER_ID, OTHER_USER_ID, ROOT_ID = 61001, 61002, 0
         (OTHER_USER_ID, 0o1777, None),
         (ROOT_ID, 0o777, None),
         (ROOT_ID, 0o1777, 0o1777),
-        (USER_ID, 0o777, 0o755),
+        (USER_ID, 0o777, 0o700),
     ],
 )
 def test_directory_that_others_control_is_refused(cluster, command, owner_id, mode, expected_mode):

@@ -84,7 +84,7 @@ def test_no_file_is_writable_by_others_under_any_umask(cluster, exists):
     launcher.send_signal(signal.SIGINT)
     launcher.assert_exit_code(75)
     cluster.run_tool("cancel").assert_exit_code(0)
-    assert stat.S_IMODE(cluster.job_directory.stat().st_mode) == (0o755 if exists else 0o700)
+    assert stat.S_IMODE(cluster.job_directory.stat().st_mode) == 0o700
     assert [path for path in cluster.job_directory.rglob("*") if path.stat().st_mode & 0o022] == []
 
 

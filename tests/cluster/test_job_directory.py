@@ -116,7 +116,7 @@ def test_running_job_refuses_a_different_joiner(cluster, difference, uses_seed):
 def test_joiner_with_another_token_is_refused(cluster, uses_seed):
     [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
     token_path = cluster.directory / "other-token"
-    token_path.write_text("other\n")
+    token_path.write_text("other" * 7 + "\n")
     arguments = get_seed_arguments(cluster, founder) if uses_seed else []
     joiner = cluster.start_node(*arguments, "--token-file", token_path)
     joiner.assert_exit_code(1)
@@ -174,7 +174,7 @@ def test_joiner_restarts_a_run_whose_port_another_job_takes(cluster, reserved_ad
 
 def test_joiner_with_a_wrong_token_is_refused_and_founds_no_run(cluster):
     cluster.start_busy_nodes(1, *LONG_JOB)
-    (cluster.directory / "token").write_text("wrong token")
+    (cluster.directory / "token").write_text("wrong token" * 3)
     joiner = cluster.start_node("--token-file", "token")
     joiner.assert_exit_code(1, timeout_s=15)
     assert "token differs" in joiner.read_stderr()

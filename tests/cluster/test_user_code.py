@@ -84,7 +84,7 @@ def test_deaths_outside_of_a_worker_end_the_job_with_their_cause(cluster, site, 
 
 
 def test_crash_of_all_replicas_ends_a_job_without_a_shared_directory(cluster):
-    (token_path := cluster.directory / "token").write_text("secret")
+    (token_path := cluster.directory / "token").write_text("secret" * 6)
     trigger_path = cluster.directory / "trigger"
     founder = cluster.start_node("--token-file", token_path, "--site", "apply", "--trigger", trigger_path)
     options = ["--token-file", token_path, "--seed", founder.get_address()]
@@ -165,7 +165,7 @@ def test_replay_finds_the_task_whose_thread_crashed(cluster, monkeypatch):
 
 
 def test_replay_from_a_private_directory(cluster, monkeypatch):
-    (token_path := cluster.directory / "token").write_text("secret")
+    (token_path := cluster.directory / "token").write_text("secret" * 6)
     founder = cluster.start_node("--token-file", token_path, "--fault", "throw", worker_count=0)
     private_directory = cluster.directory / "private"
     cluster.start_node("--job-dir", private_directory, "--token-file", token_path, "--seed",

@@ -25,6 +25,7 @@ SHORT_SCENARIOS = [
 ]
 LONG_SCENARIOS = [
     "clients.check_kill_of_all_nodes",
+    "faults.check_reused_path",
     "faults.check_replacement_after_machine_failure",
     "faults.check_solutions_on_slow_links",
     "faults.check_join_after_server_restart",

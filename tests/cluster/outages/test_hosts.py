@@ -18,7 +18,7 @@ HOSTS = [f"127.0.0.{index}" for index in range(2, 15)]
 
 @pytest.fixture(name="start_launcher")
 def create_launcher_factory(cluster):
-    (cluster.directory / "token").write_text("secret")
+    (cluster.directory / "token").write_text("secret" * 6)
     with socket.create_server(("127.0.0.1", 0)) as port_reservation:
 
         def start_launcher(job_name, host_count, index, start_time, *arguments):
@@ -47,7 +47,7 @@ def test_every_launcher_prints_the_result_of_a_job_that_ends_at_once(start_launc
 
 
 def test_launcher_without_nodes_leaves_the_first_machine_to_the_initial_nodes(cluster):
-    (cluster.directory / "token").write_text("secret")
+    (cluster.directory / "token").write_text("secret" * 6)
     hosts = [f"127.0.{1 + index // 200}.{1 + index % 200}" for index in range(400)]
     with socket.create_server((hosts[0], 0)) as first_machine:
         start_time = time.time()

@@ -262,7 +262,7 @@ def test_tool_names_another_version_and_not_the_token(cluster):
             self.rfile.read(int.from_bytes(record_header[3:], "big"))
             self.wfile.write(handshake_failure_alert)
 
-    (cluster.directory / "token").write_text("secret")
+    (cluster.directory / "token").write_text("secret" * 6)
     with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         address = f"127.0.0.1:{server.server_address[1]}"

@@ -1,11 +1,12 @@
 """The caches, delegations and restarts of NFS."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
 
-from job import Job, stop_nodes
+from job import Job, send_signals, stop_nodes
 from machines import wait_until
 
 
@@ -66,3 +67,28 @@ def check_join_after_server_restart(server, machines):
     server.restart_service(outage_s=10)
     job.check_answer(nodes + job.start_working_nodes(machines[3:4]))
     assert job.read_result()["statistics"]["run_count"] == 1
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def check_reused_path(_server, machines):
+    """The paused node's machine has cached the old names. After the deletion, its handles are stale."""
+    ways = {"moved": lambda path: path.rename(f"{path}.old"), "deleted": shutil.rmtree}
+    for name, free_path in ways.items():
+        job = Job(8, "--sleep-ms", 500, "--snapshot-interval-s", 0.2, name=name)
+        nodes = job.start_working_nodes(machines[:1])
+        nodes[0].wait_for_event("snapshot_saved")
+        send_signals(nodes, signal.SIGSTOP)
+        time.sleep(0.2)
+        free_path(job.server_path)
+        next_job = Job(6, "--sleep-ms", 500, "--snapshot-interval-s", 0.2, name=name)
+        next_nodes = next_job.start_working_nodes(machines[1:2])
+        next_nodes[0].wait_for_event("snapshot_saved")
+        assert stop_nodes(next_nodes, signal.SIGINT) == [75]
+        files = read_files(job.server_path)
+        send_signals(nodes, signal.SIGCONT)
+        assert nodes[0].wait(60) in (0, 1), nodes[0].read_output()  # It may finish in the moved directory.
+        assert read_files(job.server_path) == files
+        next_job.check_answer([next_job.start_node(machines[1])])

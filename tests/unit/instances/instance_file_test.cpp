@@ -18,6 +18,9 @@ class InstanceFileTest : public ::testing::Test {
   [[nodiscard]] std::filesystem::path get_file_path() const {
     return directory_.get_path() / "instances.jsonl";
   }
+  [[nodiscard]] std::filesystem::path get_batch_directory() const {
+    return directory_.get_path() / "instance-batches";
+  }
 
  private:
   TemporaryDirectory directory_{"lifeline-test-"};
@@ -41,6 +44,42 @@ TEST_F(InstanceFileTest, NextWriterCompletesAnInterruptedWrite) {
     make_writer().append_lines("");
     ASSERT_EQ(read_file(get_file_path()), text);
   }
+}
+
+constexpr std::string_view three_lines = R"([{"index":0,"a":1},{"index":1,"a":2},{"index":2,"a":3}])";
+constexpr std::string_view three_lines_text =
+    "{\"index\":0,\"a\":1}\n{\"index\":1,\"a\":2}\n{\"index\":2,\"a\":3}\n";
+
+TEST_F(InstanceFileTest, NoChangedByteOfTheFileOrItsBatchSurvives) {
+  for (const bool damages_batch : {false, true}) {
+    for (std::size_t offset = 0, size = 1; offset < size; ++offset) {
+      make_writer().delete_lines();
+      make_writer().append_lines(R"([{"index":0,"a":1}])");
+      make_writer().append_lines(R"([{"index":1,"a":2}])");
+      const std::filesystem::path path = damages_batch ? get_batch_directory() / "1" : get_file_path();
+      std::string contents = read_file(path);
+      size = contents.size();
+      contents[offset] ^= 1;
+      replace_file(path, contents);
+      make_writer().append_lines(three_lines);
+      ASSERT_EQ(read_file(get_file_path()), three_lines_text) << path << " at " << offset;
+    }
+  }
+}
+
+TEST_F(InstanceFileTest, OnlyTheLatestBatchRemains) {
+  InstanceFile writer = make_writer();
+  for (int index = 0; index < 5; ++index) {
+    writer.append_lines(fmt::format(R"([{{"index":{},"a":1}}])", index));
+  }
+  EXPECT_EQ(list_directory(get_batch_directory()), std::vector<std::string>{"4"});
+}
+
+TEST_F(InstanceFileTest, LinesOfAnotherJobAreReplaced) {
+  InstanceFile(JobDirectory(get_file_path().parent_path()), {.lineage = 7})
+      .append_lines(R"([{"index":0,"a":7},{"index":3,"a":7}])");
+  make_writer().append_lines(three_lines);
+  EXPECT_EQ(read_file(get_file_path()), three_lines_text);
 }
 
 TEST_F(InstanceFileTest, ConcurrentWritersStoreEachInstanceOnce) {

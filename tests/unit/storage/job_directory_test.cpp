@@ -130,8 +130,11 @@ TEST_F(JobDirectoryTest, TokenIsKeptOnlyIfItIsIntactAndPrivate) {
 }
 
 TEST_F(JobDirectoryTest, TokenFileMayHaveAnyLineEnding) {
-  replace_file(path / "secret", " abc\r\n\r\n");
-  EXPECT_EQ(read_token_file(path / "secret"), "abc");
+  const std::string token(32, 'a');
+  replace_file(path / "secret", " " + token + "\r\n\r\n");
+  EXPECT_EQ(read_token_file(path / "secret"), token);
+  replace_file(path / "secret", " " + token.substr(1) + "\r\n\r\n");
+  EXPECT_THROW(read_token_file(path / "secret"), std::runtime_error);
   replace_file(path / "secret", "\n");
   EXPECT_THROW(read_token_file(path / "secret"), std::runtime_error);
   EXPECT_THROW(read_token_file("/dev/zero"), std::runtime_error);

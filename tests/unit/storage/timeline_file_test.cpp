@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "os/files.hpp"
+#include "storage/job_stamp.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -33,6 +34,30 @@ TEST(TimelineFileTest, StaysBoundedAndEvenlySpreadAndSkipsDamagedLines) {
   EXPECT_EQ(timeline.back().join_count, sample_count);
   for (std::size_t index = 1; index < timeline.size(); ++index) {
     ASSERT_LT(timeline[index].unix_time_ns - timeline[index - 1].unix_time_ns, 60 * second_ns);
+  }
+}
+
+TEST(TimelineFileTest, SkipsTheSamplesOfAnotherJob) {
+  const TemporaryDirectory temporary_directory("lifeline-test-");
+  const JobDirectory directory(temporary_directory.get_path());
+  append_to_timeline(directory, make_sample(1, 1), {.lineage = 1});
+  append_to_timeline(directory, make_sample(2, 1), {.lineage = 2});
+  ASSERT_EQ(read_timeline(directory).size(), 1U);
+  EXPECT_EQ(read_timeline(directory).front().unix_time_ns, 2 * second_ns);
+  directory.write_description({.fingerprints = {.job_id = {.lineage = 1, .instance = 5}}});
+  ASSERT_EQ(read_timeline(directory).size(), 1U);
+  EXPECT_EQ(read_timeline(directory).front().unix_time_ns, second_ns);
+}
+
+TEST(JobStampTest, DetectsEachFlippedBit) {
+  constexpr JobId job_id{.lineage = 1, .instance = 2};
+  const std::string text = add_job_stamp(R"({"value":135})", job_id);
+  EXPECT_EQ(read_job_stamp(text), job_id);
+  EXPECT_EQ(read_job_stamp(R"({"value":135})"), JobId{});
+  for (std::size_t bit = 0; bit < 8 * text.size(); ++bit) {
+    std::string damaged_text = text;
+    damaged_text[bit / 8] = static_cast<char>(static_cast<unsigned char>(text[bit / 8]) ^ (1U << (bit % 8)));
+    EXPECT_FALSE(read_job_stamp(damaged_text)) << damaged_text;
   }
 }
 

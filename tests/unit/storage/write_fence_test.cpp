@@ -6,6 +6,7 @@
 
 #include "call_scheduler.hpp"
 #include "os/files.hpp"
+#include "storage/job_directory_guard.hpp"
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
@@ -166,9 +167,21 @@ struct ReusedPathDamage {
   unsigned deleted_file_count = 0;
 };
 
+void move_job(const std::filesystem::path& source, const std::filesystem::path& target,
+              bool keeps_directory) {
+  if (!keeps_directory) {
+    return std::filesystem::rename(source, target);
+  }
+  std::filesystem::create_directory(target);
+  for (const std::string& name : list_directory(source)) {
+    std::filesystem::rename(source / name, target / name);
+  }
+}
+
 /// Publishes a snapshot once for each of its file system calls, and gives the path of the job directory to
-/// another job just before that call. Returns the sum of the changes to the files of the other job.
-ReusedPathDamage publish_into_reused_path(bool is_bound) {
+/// another job just before that call. `keeps_directory` moves only the entries, as if it had been emptied.
+/// Returns the sum of the changes to the files of the other job.
+ReusedPathDamage publish_into_reused_path(bool is_bound, bool keeps_directory = false) {
   ReusedPathDamage damage;
   for (unsigned call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
     const TemporaryDirectory root("lifeline-test-");
@@ -179,18 +192,21 @@ ReusedPathDamage publish_into_reused_path(bool is_bound) {
     for (const std::filesystem::path& path : create_job(next_directory, "next")) {
       expected_contents.push_back(read_file(path));
     }
-    const JobDirectory writer = is_bound ? directory.bind_to_run_nonce(1) : directory;
+    JobDirectoryGuard guard(directory);
+    if (is_bound) {
+      guard.bind_to_state(directory.read_state());
+    }
     const auto publish_snapshot = [&] {
       try {
-        RecoveryFiles(writer).publish_snapshot(1, {.id = SnapshotId{3}}, "problem");
+        RecoveryFiles(directory).publish_snapshot(1, {.id = SnapshotId{3}}, "problem");
       } catch (const std::runtime_error&) {
         EXPECT_GT(call_count, call_index);
       }
     };
     const auto reuse_path = [&] {
       if (call_count++ == call_index) {
-        std::filesystem::rename(directory.get_path(), root.get_path() / "moved");
-        std::filesystem::rename(next_directory.get_path(), directory.get_path());
+        move_job(directory.get_path(), root.get_path() / "moved", keeps_directory);
+        move_job(next_directory.get_path(), directory.get_path(), keeps_directory);
       }
     };
     call_count = 0;
@@ -206,10 +222,11 @@ ReusedPathDamage publish_into_reused_path(bool is_bound) {
 }
 
 TEST(WriteFence, R71PausedSnapshotWriterReplacesNoFileOfTheNextJobAtItsPath) {
-  const ReusedPathDamage damage = publish_into_reused_path(true);
-  EXPECT_EQ(damage.replaced_file_count, 0U);
-  // A check and the unlink() that follows it are not atomic.
-  EXPECT_LE(damage.deleted_file_count, 1U);
+  for (const bool keeps_directory : {false, true}) {
+    const ReusedPathDamage damage = publish_into_reused_path(true, keeps_directory);
+    EXPECT_EQ(damage.replaced_file_count, 0U);
+    EXPECT_EQ(damage.deleted_file_count, 0U);
+  }
 }
 
 TEST(WriteFence, R71WriterOfALaterRunReplacesNoFileOfTheNextJobAtItsPath) {
@@ -218,11 +235,14 @@ TEST(WriteFence, R71WriterOfALaterRunReplacesNoFileOfTheNextJobAtItsPath) {
   create_job(directory, "old");
   ASSERT_TRUE(directory.claim_run(2));
   static_cast<void>(directory.create_run_nonce(2));
-  const JobDirectory writer = directory.bind_to_run_nonce(2).restrict_to_run(2);
+  JobDirectoryGuard guard(directory);
+  guard.bind_to_state(directory.read_state());
+  const JobDirectory writer = directory.restrict_to_run(2);
   const JobDescription description = directory.read_description().value();
   writer.write_description(description);
   std::filesystem::rename(directory.get_path(), root.get_path() / "moved");
-  create_job(directory, "next");
+  create_job(JobDirectory(root.get_path() / "next"), "next");
+  std::filesystem::rename(root.get_path() / "next", directory.get_path());
   EXPECT_THROW(writer.write_description(description), std::runtime_error);
   EXPECT_EQ(directory.read_description().value().fingerprints.program, "next");
 }
