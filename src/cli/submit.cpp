@@ -377,7 +377,8 @@ ExitCode submit_search(SubmitOptions options) {
   }
   directory.create_directory();
   create_directory_exclusively(directory.get_path() / "slurm");
-  const bool is_existing_job = directory.read_state().description.has_value();
+  const DirectoryState initial_state = directory.read_state();
+  const bool is_existing_job = initial_state.description.has_value();
 
   std::vector<std::string> node_command = options.command;
   if (options.cpu_count > 0) {
@@ -410,6 +411,9 @@ ExitCode submit_search(SubmitOptions options) {
       directory.read_description().value_or(JobDescription{}).slurm_job_name == queue.get_job_name();
   if (result->state == RunState::finished && !has_founded_job) {
     check_result_fingerprints(node_command, !is_new_job);
+  }
+  if (initial_state.result) {
+    announce_stored_result(*result);
   }
   return report_result(*result, options.prints_json);
 }

@@ -21,5 +21,6 @@ lifeline_add_layer(launcher
     sequential_solutions.cpp
     shell_words.cpp
     static_initializers.cpp
+    stored_result_check.cpp
     thread_binding.cpp
   DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

@@ -588,6 +588,9 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   LaunchOutcome outcome;
   if (had_result) {
     verify_solution_file(directory, *state.result, settings.node.solution_path);
+    if (!settings.node.is_quiet) {
+      announce_stored_result(*state.result);
+    }
   } else {
     directory.check_ownership();
     SnapshotCatalog(directory).check_directory(state);

@@ -19,6 +19,7 @@
 #include "launcher/search_check.hpp"
 #include "launcher/sequential_canceller.hpp"
 #include "launcher/sequential_solutions.hpp"
+#include "launcher/stored_result_check.hpp"
 #include "lifeline/detail/program.hpp"
 #include "object_store/type_registry.hpp"
 #include "os/console.hpp"
@@ -313,6 +314,7 @@ class ProgramCommands {
   void parse_problem() {
     has_instances() ? parse_instance_arguments(*program_, instances_path_, problem_values_, node_)
                     : parse_problem_arguments(*program_, problem_values_, node_);
+    verify_stored_derived_data(*program_, node_);
   }
 
   [[nodiscard]] bool has_problem_arguments() const {

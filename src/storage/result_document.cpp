@@ -65,6 +65,13 @@ std::vector<std::uint64_t> parse_run_nonces(const nlohmann::ordered_json& docume
   return nonces;
 }
 
+std::optional<std::uint64_t> parse_search_fingerprint(const nlohmann::ordered_json& document) {
+  const nlohmann::ordered_json& fingerprints = document.at("fingerprints");
+  return fingerprints.contains("derived_data")
+             ? std::optional(parse_checksum(fingerprints.at("derived_data")))
+             : std::nullopt;
+}
+
 std::optional<SolutionSummary> summarize_solutions(const RunOutcome& outcome, const JobDefinition& job) {
   if (outcome.state != RunState::finished || job.solutions.path.empty()) {
     return std::nullopt;
@@ -102,6 +109,9 @@ nlohmann::ordered_json make_trailing_members(const View& view, const JobDefiniti
     store_path(json["solutions"], "path", solutions->path);
   }
   json.update(make_fingerprints_json(job.fingerprints));
+  if (job.search_fingerprint) {
+    json["fingerprints"]["derived_data"] = format_checksum(*job.search_fingerprint);
+  }
   for (const std::uint64_t nonce : get_run_nonces(view.outcome, job)) {
     json["run_nonces"].push_back(format_checksum(nonce));
   }
@@ -136,6 +146,7 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
           .state = outcome.state,
           .error = std::string(outcome.state == RunState::finished ? "" : outcome.text.get_view()),
           .fingerprints = job.fingerprints,
+          .search_fingerprint = job.search_fingerprint,
           .task_count = outcome.statistics.task_count,
           .run_number = job.run_number,
           .run_nonces = get_run_nonces(outcome, job),
@@ -199,6 +210,7 @@ std::optional<ResultDocument> parse_result_document(std::string text, bool verif
                               .state = state,
                               .error = json.value("error", ""),
                               .fingerprints = parse_fingerprints(json),
+                              .search_fingerprint = parse_search_fingerprint(json),
                               .task_count = json.at("statistics").at("task_count"),
                               .run_number = json.at("statistics").value("run_count", 0U),
                               .run_nonces = parse_run_nonces(json),
@@ -244,6 +256,13 @@ ExitCode report_result(const ResultDocument& document, bool is_json) {
         "the job {}: {}", document.state == RunState::failed ? "failed" : "was cancelled", document.error));
   }
   return document.get_exit_code();
+}
+
+void announce_stored_result(const ResultDocument& document) {
+  print_diagnostic(
+      document.state == RunState::finished
+          ? "the job had already finished, and this is its stored result"
+          : "the job had already ended, and this is its stored error; `lifeline restart` lets it run again");
 }
 
 std::string describe_task_exception(std::string_view message) {

@@ -25,6 +25,7 @@ struct ResultDocument {
   RunState state = RunState::finished;  ///< `finished`, `failed` or `cancelled`.
   std::string error;                    ///< The cause, unless `finished`.
   Fingerprints fingerprints;
+  std::optional<std::uint64_t> search_fingerprint;  ///< See JobDefinition.
   std::uint64_t task_count = 0;
   std::uint32_t run_number = 0;           ///< Of the run that has ended the job.
   std::vector<std::uint64_t> run_nonces;  ///< See JobDefinition. Empty if a claimed run has `finished`.
@@ -62,6 +63,10 @@ std::string format_result_fields(std::string_view document_text);
 /// Prints the document if `is_json`, and otherwise the fields of a finished job's result. The cause of any
 /// other end goes to standard error. Returns the document's exit code.
 ExitCode report_result(const ResultDocument& document, bool is_json);
+
+/// Says on standard error that a command, which could have computed `document`, has found it in its
+/// directory.
+void announce_stored_result(const ResultDocument& document);
 
 /// Returns the cause of a job that failed because user code threw an exception with `message`.
 std::string describe_task_exception(std::string_view message);

@@ -10,6 +10,7 @@ from processes import BIN_DIRECTORY, wait_until
 
 PROGRAM = "ported-search"
 RUN = ["run", "--nodes", 2, "--workers", 1]
+STORED_NOTICE = "this is its stored"
 
 
 @pytest.fixture(autouse=True)
@@ -112,6 +113,21 @@ def test_second_problem_type_does_not_get_the_first_result(cluster, monkeypatch,
     arguments = [4, "--weight-path", write_file(cluster, "weight", "1")]
     assert_output(cluster.run_process(PROGRAM, "sequential", *arguments), "16\n81\n")
     assert_refusal(cluster.run_process(PROGRAM, *command, *arguments), exit_code, cause, "16\n")
+
+
+@pytest.mark.parametrize("subcommand", ["run", "node"])
+def test_finished_job_answers_only_for_its_derived_data(cluster, subcommand):
+    command = [PROGRAM, subcommand, "--workers", 1, "--job-dir", "job", 4, "--weight-path", "weight"]
+    write_file(cluster, "weight", "2")
+    first = cluster.run_process(*command)
+    assert_output(first, "32\n")
+    assert STORED_NOTICE not in first.read_stderr()
+    write_file(cluster, "weight", "3")
+    assert_refusal(cluster.run_process(*command), 1, "other derived data")
+    write_file(cluster, "weight", "2")
+    repeated = cluster.run_process(*command)
+    assert_output(repeated, "32\n")
+    assert STORED_NOTICE in repeated.read_stderr()
 
 
 @pytest.mark.sanitizer
