@@ -104,6 +104,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Numbers are exact, or the job fails](exact-numbers.md)
 - [Nodes that compute differently](derived-data.md)
 - [Declared derived data, and one order of start-up](declared-derived-data.md)
+- [What a C++ node lacks of the user's process](state-outside-the-problem.md)
 - [Shared libraries in the program's fingerprint](program-fingerprint.md)
 - [Mapped input files](input-files.md)
 - [Long tasks](long-tasks.md)

@@ -55,3 +55,4 @@ They were exempt, so that `make_search` could select code for the processor. A f
 
 A file or a variable of the environment that `main` copies into a global variable is still not compared between machines. Hashing the static variables at `run_main` would show it, but would equally refuse a global start time
 or a seeded generator, and pointers differ between processes. Wrapping `fopen` and `getenv` [refused equal nodes](declared-derived-data.md).
+`test_node_whose_main_reads_another_value_is_refused` is an expected failure.

@@ -7,5 +7,5 @@ lifeline_add_layer(instances
     instance_list.cpp
     instance_reporter.cpp
     instance_results.cpp
-    instance_set.cpp
+    instance_set.cpp task_write_detector.cpp
   DEPENDS lifeline_storage lifeline_workers)

@@ -173,6 +173,7 @@ class InstanceBag final : public WorkerBag {
 
   Bytes take_result() override {
     call_user_code([&] { collect_result(); });
+    instances_->verify_task_writes();
     return std::exchange(delta_, {}).encode_results();
   }
 

@@ -41,24 +41,54 @@ void InstanceSet::verify_samples() const {
     fingerprint = hash_pair(fingerprint, compute_fingerprint(index, ProblemRole::sample_instance));
     verification.verify_variables();
   }
-  if (verification.is_required()) {
-    verify_other_instances(verification);
+  // An interpreter imports its modules, and gives each instance a search of its own.
+  const bool reads_files = !has_one_search_per_process_ && get_count() > 2 && does_make_search_read();
+  if (verification.is_required() || reads_files) {
+    fingerprint = hash_pair(fingerprint, verify_other_instances(verification, reads_files));
+  }
+  if (!verification.is_waived() && get_count() > 1) {
+    task_write_detector_.emplace();
   }
   const std::scoped_lock lock(mutex_);
   fingerprint_ = fingerprint;
 }
 
-// Later, the writes of `make_search` could not be told from those of running tasks.
-void InstanceSet::verify_other_instances(const InstanceVerification& verification) const {
+// The first construction has made the reads that libraries make once, which differ between machines.
+bool InstanceSet::does_make_search_read() const {
+  const std::uint64_t first_count = count_thread_reads();
+  const std::uint64_t second_count = count_thread_reads();
+  std::ignore = compute_fingerprint(0, ProblemRole::instance);
+  return count_thread_reads() - second_count > second_count - first_count;
+}
+
+// Later, the writes of `make_search` could not be told from those of running tasks, and only one node would
+// read the files of most instances.
+std::uint64_t InstanceSet::verify_other_instances(const InstanceVerification& verification,
+                                                  bool reads_files) const {
+  std::uint64_t fingerprint = 0;
   const Duration deadline = get_thread_cpu_time() + max_verification_duration;
   for (InstanceIndex index = 1; index + 1 < get_count(); ++index) {
     if (get_thread_cpu_time() > deadline) {
-      InstanceVerification::refuse_instances(
-          fmt::format("{} s of `make_search` have verified only {} of the {} instances",
-                      max_verification_duration.count(), index + 1, get_count()));
+      const std::string cause = fmt::format("{} s of `make_search` have verified only {} of the {} instances",
+                                            max_verification_duration.count(), index + 1, get_count());
+      if (reads_files) {
+        throw InputError(
+            fmt::format("{}: every node must compare the files that `make_search` reads, and {}. Read them "
+                        "with `add_file`, "
+                        "which sends their contents to the nodes",
+                        instances_option, cause));
+      }
+      InstanceVerification::refuse_instances(cause);
     }
-    std::ignore = compute_fingerprint(index, ProblemRole::instance);
+    fingerprint = hash_pair(fingerprint, compute_fingerprint(index, ProblemRole::instance));
     verification.verify_variables();
+  }
+  return fingerprint;
+}
+
+void InstanceSet::verify_task_writes() const {
+  if (task_write_detector_) {
+    task_write_detector_->verify_variables();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "instances/instance_list.hpp"
+#include "instances/task_write_detector.hpp"
 #include "lifeline/detail/program.hpp"
 
 namespace lifeline::detail {
@@ -30,6 +31,9 @@ class InstanceSet {
   /// Empty until verify_samples() has returned.
   [[nodiscard]] std::optional<std::uint64_t> find_fingerprint() const;
 
+  /// Throws InputError if a task has changed a static variable. Requires verify_samples().
+  void verify_task_writes() const;
+
   /// Returns the program with its search. Throws the exception of `make_search`, or InputError if the search
   /// cannot be an instance. If `is_recurring`, the program stays for a while after its last use.
   [[nodiscard]] std::shared_ptr<const Program> acquire_program(InstanceIndex index, bool is_recurring) const;
@@ -37,7 +41,10 @@ class InstanceSet {
  private:
   [[nodiscard]] std::shared_ptr<Program> make_program(InstanceIndex index, ProblemRole role) const;
   [[nodiscard]] std::uint64_t compute_fingerprint(InstanceIndex index, ProblemRole role) const;
-  void verify_other_instances(const InstanceVerification& verification) const;
+  [[nodiscard]] bool does_make_search_read() const;
+  /// Returns the hash of their fingerprints.
+  [[nodiscard]] std::uint64_t verify_other_instances(const InstanceVerification& verification,
+                                                     bool reads_files) const;
   [[nodiscard]] std::shared_ptr<const Program> find_or_make_program(InstanceIndex index,
                                                                     bool is_recurring) const;
 
@@ -48,6 +55,7 @@ class InstanceSet {
   bool has_one_search_per_process_;
 
   mutable std::mutex sample_mutex_;
+  mutable std::optional<TaskWriteDetector> task_write_detector_;  ///< Set before `fingerprint_`.
   mutable std::mutex mutex_;  ///< Guards the fields below. No user code runs under it.
   mutable std::optional<std::uint64_t> fingerprint_;
   mutable std::map<InstanceIndex, std::weak_ptr<const Program>> programs_;

@@ -40,6 +40,17 @@ std::optional<std::uintptr_t> find_image_offset(std::uintptr_t address) {
   return is_found != 0 ? std::optional(address) : std::nullopt;
 }
 
+bool is_thread_local_address(std::uintptr_t address) {
+  const auto has_address = [](dl_phdr_info* object, std::size_t /*size*/, void* argument) -> int {
+    const std::uintptr_t offset =
+        *static_cast<std::uintptr_t*>(argument) - reinterpret_cast<std::uintptr_t>(object->dlpi_tls_data);
+    return std::ranges::any_of(
+        std::span(object->dlpi_phdr, object->dlpi_phnum),
+        [offset](const auto& segment) { return segment.p_type == PT_TLS && offset < segment.p_memsz; });
+  };
+  return ::dl_iterate_phdr(has_address, &address) != 0;
+}
+
 template <typename Record>
 Record ElfFile::read_record(std::size_t offset) const {
   Record record{};

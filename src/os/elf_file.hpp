@@ -18,6 +18,9 @@ std::vector<dl_phdr_info> list_loaded_objects();
 /// Returns the distance of `address` from the load address of the executable or library that contains it.
 std::optional<std::uintptr_t> find_image_offset(std::uintptr_t address);
 
+/// Whether `address` is in a thread_local variable of the calling thread.
+bool is_thread_local_address(std::uintptr_t address);
+
 /// An executable or a shared library, mapped for reading. What lies past the end of the file reads as empty.
 class ElfFile {
  public:

@@ -164,8 +164,8 @@ class StaticVariables::BlockCollector {
     const bool is_stack = InitialMemory::find_stack(get_address(region.memory.data())).has_value();
     std::optional<BytesView> previous_block;
     visit_words(region.memory, [&](std::uintptr_t address) {
-      // Without names, the runtime's variables lead to its later blocks.
-      if (const auto block = is_stack || !values_->has_names_ ? std::nullopt : heap_.find_block(address)) {
+      if (const auto block =
+              is_stack || !values_->follows_later_blocks_ ? std::nullopt : heap_.find_block(address)) {
         add_block(region, previous_block = block);
       } else if (!previous_block || address - get_address(previous_block->data()) > previous_block->size()) {
         // It is not the end of a vector, which the next block would follow.
@@ -230,6 +230,7 @@ std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sect
     }
   }
   if (!values.has_names_) {
+    values.follows_later_blocks_ = false;  // The runtime's variables would lead to its own.
     for (const ElfFile::Variable& variable : list_unnamed_variables(objects.front())) {
       values.add_variable(variable, objects.front().load_address);
     }
@@ -243,11 +244,18 @@ void StaticVariables::add_variable(const ElfFile::Variable& variable, std::uintp
   symbols_.push_back(variable);
 }
 
+void StaticVariables::restrict_to_shared_memory() {
+  std::erase_if(variables_,
+                [this](const Region& variable) { return symbols_[variable.variable_index].is_thread_local; });
+  follows_later_blocks_ = false;
+  update_values();
+}
+
 void StaticVariables::update_values() {
+  blocks_.clear();
   if (variables_.empty()) {
     return;
   }
-  blocks_.clear();
   BlockCollector(*this).collect_blocks();
   // Last, since sections include the variables that the calls above initialize.
   std::ignore = is_mapped(variables_.front().memory);

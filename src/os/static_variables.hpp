@@ -24,6 +24,10 @@ class StaticVariables {
   /// False if this holds sections.
   [[nodiscard]] bool has_names() const { return has_names_; }
 
+  /// Keeps only what any thread may compare, at any later time: no thread_local variable, and no block that
+  /// the runtime may own.
+  void restrict_to_shared_memory();
+
   /// Records the same variables again.
   void update_values();
 
@@ -51,6 +55,7 @@ class StaticVariables {
   std::vector<Region> blocks_;
   std::optional<std::size_t> unverifiable_index_;
   bool has_names_ = true;
+  bool follows_later_blocks_ = true;  ///< Those that were allocated after the call of `run_main`.
 };
 
 }  // namespace lifeline::detail

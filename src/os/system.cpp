@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "os/files.hpp"
+#include "os/kernel_file.hpp"
 #include "os/platform.hpp"
 
 namespace lifeline::detail {
@@ -56,6 +57,14 @@ Duration get_thread_cpu_time() {
   timespec time{};
   check_system_call(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0, "clock_gettime");
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::uint64_t count_thread_reads() {
+  std::ifstream file = open_kernel_file("/proc/thread-self/io");
+  std::uint64_t count = 0;
+  for (std::string name; file >> name >> count && name != "syscr:";) {
+  }
+  return count;
 }
 
 std::uint64_t get_peak_resident_bytes() {

@@ -20,6 +20,9 @@ std::uint64_t get_unix_time_ns();
 Duration get_thread_cpu_time();
 std::uint64_t get_peak_resident_bytes();
 
+/// Returns the number of system calls by which the calling thread has read from a file, a pipe or a socket.
+std::uint64_t count_thread_reads();
+
 inline std::chrono::steady_clock::time_point to_time_point(Time time) {
   return std::chrono::steady_clock::time_point(time);
 }

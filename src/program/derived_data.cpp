@@ -99,6 +99,12 @@ void InstanceVerification::refuse_instances(std::string_view cause) {
       cause));
 }
 
+void note_static_declaration(StaticDeclaration declaration, ProblemRole role) {
+  if (role == ProblemRole::sample_instance && declaration == StaticDeclaration::irrelevant) {
+    current_verification->waive_verification();
+  }
+}
+
 void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
                             ProblemRole role) {
   if (role == ProblemRole::sample_instance && declaration != StaticDeclaration::irrelevant) {
@@ -139,6 +145,15 @@ void DerivedDataHasher::add_bytes(BytesView bytes) {
 
 void DerivedDataHasher::add_function(std::uintptr_t address) {
   add_word(find_image_offset(address).value_or(0));
+}
+
+void DerivedDataHasher::check_declared_variable(const volatile void* variable) {
+  if (is_thread_local_address(reinterpret_cast<std::uintptr_t>(variable))) {
+    throw InputError(
+        "`get_derived_data` lists a thread_local variable. Tasks run on other threads than `make_search`, "
+        "and "
+        "would lack its value; make it a field of the search, or fill it in `make_worker`");
+  }
 }
 
 void DerivedDataHasher::check_pointer(const volatile void* pointer) const {

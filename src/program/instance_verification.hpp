@@ -21,6 +21,10 @@ class InstanceVerification {
   void begin_verification();
   [[nodiscard]] bool is_required() const { return values_.has_value(); }
 
+  /// The problem has declared that no static variable affects its result.
+  void waive_verification() { is_waived_ = true; }
+  [[nodiscard]] bool is_waived() const { return is_waived_; }
+
   /// Throws InputError if a variable may have changed since the first begin_verification().
   void verify_variables() const;
 
@@ -28,6 +32,7 @@ class InstanceVerification {
 
  private:
   std::optional<std::variant<StaticVariables, std::string>> values_;  ///< Or why they are unknown.
+  bool is_waived_ = false;
 };
 
 }  // namespace lifeline::detail

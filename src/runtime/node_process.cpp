@@ -99,6 +99,7 @@ class NodeProcess {
     const bool is_first_read = !std::exchange(has_read_directory_, true);
     if (is_first_read && state.result && !settings_.is_quiet) {
       verify_output_files(directory_, *state.result, settings_.solution_path);
+      announce_stored_result(*state.result);
     }
     if (const NextStep step = find_reason_to_exit(state)) {
       return step;

@@ -26,6 +26,7 @@ long global_weight = 0;
 bool global_flag = false;
 std::vector<long> global_weights(64);
 std::vector<long> appended_weights;
+thread_local long thread_weight = 0;
 std::atomic<bool> is_solver_interrupted = false;
 // NOLINTEND(*-avoid-non-const-global-variables, cert-err58-cpp)
 
@@ -158,6 +159,36 @@ struct Problem {
   [[nodiscard]] static auto get_derived_data() { return std::tie(); }
 };
 
+/// Its first task builds a table from the problem.
+template <bool IsDeclared>
+struct LazyTable {
+  using Task = int;
+  using Result = long;
+
+  long weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) { arguments.add("weight", "The result", weight); }
+  static Task make_root() { return 0; }
+
+  void execute(Task /*task*/, lifeline::Context<LazyTable>& context) const {
+    static const std::vector<long> table{IsDeclared ? 1 : weight};
+    context.add(table.front() * (IsDeclared ? weight : 1));
+  }
+};
+
+struct ConstantLazyTable {
+  long weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) { arguments.add("weight", "The result", weight); }
+  [[nodiscard]] LazyTable<true> make_search() const { return {weight}; }
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+};
+
+struct ThreadLocalProblem {
+  [[nodiscard]] static LazyTable<true> make_search() { return {thread_weight = 1}; }
+  [[nodiscard]] static auto get_derived_data() { return std::tie(thread_weight); }
+};
+
 int run_fixed_job(const char* program, const char* height) {
   const std::array arguments{program, "run", "--nodes", "2", "--workers", "1", height};
   return lifeline::run_main<Problem<2>>(static_cast<int>(arguments.size()), arguments.data());
@@ -187,6 +218,18 @@ int main(int argc, char** argv) {
     std::cout << "between the jobs\n" << std::flush;
     global_weight = form == "sweep" ? 1 : 2;
     return exit_code != 0 ? exit_code : run_fixed_job(argv[0], "5");
+  }
+  if (form == "lazy_table") {
+    return lifeline::run_main<LazyTable<false>>(argc, argv);
+  }
+  if (form == "constant_lazy_table") {
+    return lifeline::run_main<ConstantLazyTable>(argc, argv);
+  }
+  if (form == "thread_local") {
+    return lifeline::run_main<ThreadLocalProblem>(argc, argv);
+  }
+  if (form == "environment") {
+    global_weight = std::stol(std::getenv("WEIGHT"));  // NOLINT(concurrency-mt-unsafe)
   }
   if (form == "own_option" && argc > 2 && std::string_view(argv[argc - 2]) == "--own") {
     global_weight = std::stol(argv[argc - 1]);

@@ -1,5 +1,6 @@
 """Nodes have what the user's process had, or the job is refused."""
 
+import json
 import os
 import signal
 import subprocess
@@ -148,3 +149,35 @@ def test_solver_that_catches_signals_neither_ends_early_nor_prevents_a_suspensio
 
 def test_solver_gets_the_signal_that_it_raises(cluster):
     assert_output(cluster.run_process(PROGRAM, "run", "--workers", 1, 2, "--library", "raising"), "4\n")
+
+
+def test_declared_thread_local_variable_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_local")
+    assert_refusal(cluster.run_process(PROGRAM, *RUN), 2, "lists a thread_local variable")
+
+
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+def test_instances_do_not_share_a_table_that_a_task_builds(cluster, monkeypatch, command):
+    instances = ["--json", "--instances", write_file(cluster, "instances", "2\n3\n5\n")]
+    monkeypatch.setenv("MAIN_FORM", "lazy_table")
+    refused = cluster.run_process(PROGRAM, *command, *instances)
+    assert refused.get_exit_code() in (1, 2)
+    assert "::table` has changed in a task" in refused.read_stderr()
+    monkeypatch.setenv("MAIN_FORM", "constant_lazy_table")
+    document = json.loads(cluster.run_process(PROGRAM, *command, *instances).read_stdout())
+    assert [line["result"] for line in document["result"]["instances"]] == [2, 3, 5]
+
+
+def test_node_with_another_file_of_any_instance_is_refused(cluster):
+    for index in range(5):
+        write_file(cluster, f"weight-{index}", "1")
+    lines = "".join(f"2 --weight-path weight-{index}\n" for index in range(5))
+    founder = cluster.start_node("--instances", write_file(cluster, "instances", lines), worker_count=0)
+    founder.wait_for_event("joined")
+    write_file(cluster, "weight-2", "7")
+    joiner = cluster.start_node()
+    joiner.assert_exit_code(1)
+    assert "computes differently" in joiner.read_stderr()
+    write_file(cluster, "weight-2", "1")
+    cluster.start_node()
+    assert [line["result"] for line in cluster.wait_for_result()["result"]["instances"]] == [4] * 5

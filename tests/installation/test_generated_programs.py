@@ -49,6 +49,13 @@ def test_generated_derived_data_is_declared_or_refused(tmp_path, monkeypatch, co
     assert "1 exact, 2 refused, 0 wrong" in check_programs(tmp_path, *options)
 
 
+@pytest.mark.parametrize(("compiler", "first_seed"), [("g++", "14"), ("clang++-19", "2")])
+def test_generated_ports_are_exact_or_refused(tmp_path, monkeypatch, compiler, first_seed):
+    monkeypatch.setenv("CXX", compiler)
+    options = ["--family", "ported", "--modes", "faults", "--first-seed", first_seed, "--count=3"]
+    assert "1 exact, 2 refused, 0 wrong" in check_programs(tmp_path, *options)
+
+
 def test_clang_accepts_generated_declared_classes(tmp_path, monkeypatch):
     monkeypatch.setenv("CXX", "clang++-19")
     output = check_programs(tmp_path, "--family", "unpadded-values", "--count", "1", "--modes", "sequential")

@@ -17,6 +17,7 @@ import skeleton_programs as skeletons
 from declaration_programs import generate_declaration_program
 from derived_programs import generate_derived_program
 from features import HAZARDOUS_FEATURES
+from ported_programs import generate_ported_program
 from program import Program, find_difference
 from task_programs import generate_task_program
 from value_programs import generate_value_program
@@ -66,6 +67,7 @@ FAMILIES: dict[str, Callable[[int], Program]] = {
     "unpadded-values": lambda seed: generate_value_program(seed, has_padding=False),
     "declarations": generate_declaration_program,
     "derived-data": generate_derived_program,
+    "ported": generate_ported_program,
 }
 
 

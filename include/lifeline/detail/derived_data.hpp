@@ -35,6 +35,9 @@ enum class StaticDeclaration : std::uint8_t {
   irrelevant,  ///< The problem's returns `std::tie()`.
 };
 
+/// Precedes the construction of a search, also of one without `make_search`.
+void note_static_declaration(StaticDeclaration declaration, ProblemRole role);
+
 /// Calls `make_search`, and throws InputError if that may have changed a static variable which `declaration`
 /// and `role` do not allow.
 void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
@@ -60,6 +63,9 @@ class DerivedDataHasher {
 
   /// Throws InputError unless `pointer` is null or points into the problem object.
   void check_pointer(const volatile void* pointer) const;
+
+  /// Throws InputError if `variable` is thread_local.
+  static void check_declared_variable(const volatile void* variable);
 
   void omit_math_library() { includes_math_library_ = false; }
 
@@ -220,7 +226,16 @@ void hash_derived_data(DerivedDataHasher& hasher,
   if constexpr (std::is_same_v<T, IgnoreMathLibrary>) {
     hasher.omit_math_library();
   } else if constexpr (listing == Listing::declaration) {
-    hash_derived_data(hasher, value.get_derived_data());
+    const auto& declared = value.get_derived_data();
+    DerivedDataHasher::check_declared_variable(std::addressof(declared));
+    if constexpr (is_specialization<std::remove_cvref_t<decltype(declared)>, std::tuple>) {
+      std::apply(
+          [](const auto&... parts) {
+            (DerivedDataHasher::check_declared_variable(std::addressof(parts)), ...);
+          },
+          declared);
+    }
+    hash_derived_data(hasher, declared);
   } else if constexpr (listing == Listing::skeleton) {
     hash_parts(value.tie_parts());
   } else if constexpr (listing == Listing::pointer) {

@@ -520,14 +520,15 @@ class SearchProgram final : public Program,
 
   void construct_and_hash_searches() const {
     auto problem = decode<Problem>(encoded_problem_.value().get_view());
+    constexpr StaticDeclaration declaration = get_static_declaration<Problem>(std::type_identity<Searches>());
+    note_static_declaration(declaration, role_);
     if constexpr (HasMakeSearch<Problem>) {
       problem_.emplace(std::move(problem));
       const auto construct = [this] {
         zero_stack(sizeof(Searches));
         call_make_search();
       };
-      call_with_static_check(construct, get_static_declaration<Problem>(std::type_identity<Searches>()),
-                             role_);
+      call_with_static_check(construct, declaration, role_);
       search_fingerprint_ = compute_search_fingerprint(*problem_);
     } else {
       search_fingerprint_ = compute_search_fingerprint(std::get<0>(searches_.emplace(std::move(problem))));

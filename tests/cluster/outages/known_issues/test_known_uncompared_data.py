@@ -1,0 +1,48 @@
+"""Data of a node that differs from the job's, and that no fingerprint covers."""
+
+import shutil
+import signal
+
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+
+from processes import BIN_DIRECTORY
+
+
+def wait_for_result_or_refusal(cluster, node):
+    """Return the job's result, or None if `node` has been refused."""
+    if node.wait_for_exit() == 1 and "refused" in node.read_stderr():
+        return None
+    node.assert_exit_code(0)
+    return cluster.wait_for_result()["result"]
+
+
+@mark_known_issue("what `main` reads is not compared", is_deterministic=True)
+def test_node_whose_main_reads_another_value_is_refused(cluster, monkeypatch):
+    cluster.program = "ported-search"
+    monkeypatch.setenv("MAIN_FORM", "environment")
+    monkeypatch.setenv("WEIGHT", "1")
+    cluster.start_node(4, worker_count=0).wait_for_event("joined")
+    monkeypatch.setenv("WEIGHT", "2" if HAS_TRIGGER else "1")
+    result = wait_for_result_or_refusal(cluster, cluster.start_node())
+    assert result in (None, 16, 32)
+    assert_promise(result != 32, "the joiner has computed with its own weight")
+
+
+@mark_known_issue("--accept-build waives the comparison of derived data", is_deterministic=True)
+def test_accepted_build_with_other_derived_data_is_refused(cluster):
+    cluster.program = "ported-search"
+    weight_path = cluster.directory / "weight"
+    weight_path.write_text("1")
+    founder = cluster.start_node(4, "--weight-path", weight_path, worker_count=0)
+    founder.wait_for_event("joined")
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    cluster.program = shutil.copy(BIN_DIRECTORY / "ported-search", str(cluster.directory / "rebuilt"))
+    with open(cluster.program, "ab") as program:
+        program.write(b"another build")
+    restart = cluster.run_process("lifeline", "restart", "--accept-build", "--job-dir", cluster.job_directory)
+    restart.assert_exit_code(0)
+    weight_path.write_text("2" if HAS_TRIGGER else "1")
+    result = wait_for_result_or_refusal(cluster, cluster.start_node())
+    assert result in (None, 16, 32)
+    assert_promise(result != 32, "the saved tasks have resumed with another weight")
