@@ -1,6 +1,7 @@
 #include "runtime/delayed_worker_access.hpp"
 
 #include "os/reclaim_delay.hpp"
+#include "program/mapped_files.hpp"
 
 namespace lifeline::detail {
 
@@ -27,6 +28,7 @@ void DelayedWorkerAccess::propose_record(ObjectAddress address, TypeId type, Byt
 }
 
 void DelayedWorkerAccess::wait_until_released() {
+  check_cached_file_status();  // Nothing that a task has computed from a changed file may reach an object.
   const Time release_time = get_release_time();
   if (is_released(release_time, execution_start_time_)) {
     return;

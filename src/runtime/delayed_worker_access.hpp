@@ -16,7 +16,8 @@ class DelayedWorkerAccess final : public WorkerAccess {
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
 
  private:
-  /// Throws ObjectError if the task's output is discarded.
+  /// Throws ObjectError if the task's output is discarded, and std::runtime_error if an input file has
+  /// changed.
   void wait_until_released();
 
   WaitListener* listener_ = nullptr;

@@ -21,11 +21,13 @@ bool is_saved(const View& view) {
 }  // namespace
 
 SnapshotService::SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
-                                 Replication& replication, StorageClient& storage, StorageServer& server)
+                                 Replication& replication, StorageClient& storage, StorageServer& server,
+                                 InputCheckStarter start_input_check)
     : context_(context),
       coordinator_(coordinator),
       storage_(storage),
       server_(server),
+      start_input_check_(std::move(start_input_check)),
       saver_(context, messenger, replication, storage),
       wave_(context, messenger, *this),
       last_recovery_(context.get_view().recovery),
@@ -193,7 +195,23 @@ std::optional<SnapshotService::Summary> SnapshotService::summarize_node(const Qu
   if (query.stops_workers) {
     return is_stop_complete_ ? std::optional(Summary()) : std::nullopt;
   }
-  return saver_.list_shards_if_saved();
+  return poll_input_check(query.snapshot) ? saver_.list_shards_if_saved() : std::nullopt;
+}
+
+// Tasks update objects after a check of cached attributes only, which can miss a write to a remote file. The
+// captures hold no update that this member has sent since it knows the snapshot (R14).
+bool SnapshotService::poll_input_check(SnapshotId snapshot) {
+  if (std::exchange(checked_snapshot_, snapshot) != snapshot) {
+    input_check_ = start_input_check_();
+    input_error_.reset();
+  }
+  if (!input_error_) {
+    input_error_ = context_.retry_unless_ready(input_check_());
+  }
+  if (input_error_ && !input_error_->empty()) {
+    settle_snapshot(snapshot, input_error_);
+  }
+  return input_error_ && input_error_->empty();
 }
 
 SnapshotService::Summary SnapshotService::combine_summaries(const std::vector<Summary>& summaries) {

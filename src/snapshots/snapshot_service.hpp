@@ -23,8 +23,12 @@ class SnapshotService {
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;
   static constexpr MessageType reply_type = MessageType::snapshot_wave_reply;
 
+  /// See Workers::start_input_check.
+  using InputCheckStarter = std::function<PendingValue<std::string>()>;
+
   SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
-                  Replication& replication, StorageClient& storage, StorageServer& server);
+                  Replication& replication, StorageClient& storage, StorageServer& server,
+                  InputCheckStarter start_input_check);
 
   /// Call it after Replication::on_view and before any layer appends an entry.
   void on_view(const TreePosition& position);
@@ -58,6 +62,7 @@ class SnapshotService {
  private:
   void schedule_next_snapshot();
   [[nodiscard]] bool must_replace_running_snapshot() const;
+  bool poll_input_check(SnapshotId snapshot);
   void poll_running_snapshot();
   void poll_schedule(const std::function<bool()>& may_end_run);
   void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);
@@ -67,12 +72,16 @@ class SnapshotService {
   Coordinator& coordinator_;
   StorageClient& storage_;
   StorageServer& server_;
+  InputCheckStarter start_input_check_;
   ShardSaver saver_;
   TreeWave<SnapshotService> wave_;
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
   SnapshotId stop_snapshot_ = 0;      ///< The one for which the workers stop, or 0.
+  SnapshotId checked_snapshot_ = 0;   ///< That of `input_check_`.
+  PendingValue<std::string> input_check_;
+  std::optional<std::string> input_error_;  ///< The outcome of `input_check_`.
   bool is_stop_complete_ = false;
   bool can_save_ = false;
   bool is_stopping_ = false;

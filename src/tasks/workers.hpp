@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "lifeline/detail/application.hpp"
@@ -160,6 +161,10 @@ class Workers {
 
   /// Whether a later collect_progress() will return tasks that the previous one has held back.
   [[nodiscard]] virtual bool has_held_progress() const { return false; }
+
+  /// Checks whether the tasks so far may have read a changed input file. Yields the cause, or an empty
+  /// string.
+  virtual PendingValue<std::string> start_input_check() { return make_ready_value(std::string()); }
 
   /// R97: whether an interrupt has voided some of the workers' progress, so that only reset() lets them go
   /// on.

@@ -5,6 +5,7 @@
 
 #include "os/reclaim_delay.hpp"
 #include "os/system.hpp"
+#include "program/mapped_files.hpp"
 #include "workers/worker_threads.hpp"
 
 namespace lifeline::detail {
@@ -163,6 +164,22 @@ bool WorkerPool::has_task_to_finish() const {
 bool WorkerPool::has_held_progress() const {
   const Time release_time = queue_.get_next_release_time();
   return release_time != never && !is_discarded(release_time, get_execution_start_time());
+}
+
+PendingValue<std::string> WorkerPool::start_input_check() {
+  return [check = start_checking_mapped_files()]() -> std::optional<std::string> {
+    try {
+      if (check.valid()) {
+        if (check.wait_for(Duration()) != std::future_status::ready) {
+          return std::nullopt;
+        }
+        check.get();
+      }
+      return std::string();
+    } catch (const std::exception& error) {
+      return error.what();
+    }
+  };
 }
 
 bool WorkerPool::needs_rollback() const {

@@ -81,6 +81,7 @@ class WorkerPool final : public Workers {
   void set_leave_deadline(Time deadline) override;
   [[nodiscard]] bool has_task_to_finish() const override;
   [[nodiscard]] bool has_held_progress() const override;
+  PendingValue<std::string> start_input_check() override;
   [[nodiscard]] bool needs_rollback() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
   void set_pause_cause(PauseCause cause) override;

@@ -51,9 +51,10 @@ struct StoppingSearch {
   std::uint32_t preparation_ms = 0;
   std::uint32_t destructor_ms = 0;
   std::uint64_t round_count = 1;
+  lifeline::InputFile input;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("mode", "steps, table-steps, finish-after-chain or finish-after-keys", mode);
+    arguments.add("mode", "steps, table-steps, input-steps, finish-after-chain or finish-after-keys", mode);
     arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
     arguments.add("log", "Gets the index of each completed step. LOG.workers gets the lines of workers",
                   log_path);
@@ -61,6 +62,7 @@ struct StoppingSearch {
     arguments.add("--preparation-ms", "The time from the start of a task to its first step", preparation_ms);
     arguments.add("--destructor-ms", "The duration of a worker's destructor", destructor_ms);
     arguments.add("--rounds", "The number of rounds", round_count);
+    arguments.add("--input", "The file whose first 8 bytes `input-steps` stores and logs", input);
   }
 
   [[nodiscard]] Worker make_worker() const {
@@ -73,6 +75,8 @@ struct StoppingSearch {
       run_chain_task(task, context);
     } else if (mode == "finish-after-keys") {
       run_keyed_task(task, context);
+    } else if (mode == "input-steps") {
+      store_inputs(task, context);
     } else {
       run_steps(task, context);
     }
@@ -90,6 +94,15 @@ struct StoppingSearch {
       std::this_thread::sleep_for(std::chrono::milliseconds(step_ms));
       std::ofstream(log_path, std::ios::app) << step << '\n';
       context.add(mode == "table-steps" ? values.get_or_insert(context, step, 1U) : 1);
+    }
+  }
+
+  void store_inputs(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    const lifeline::GlobalRef<lifeline::Table<std::uint64_t, std::uint64_t>> values("values");
+    for (std::uint64_t step = task.begin; step < task.end; ++step) {
+      const std::uint64_t value = input.get_array<std::uint64_t>()[0];
+      const std::uint64_t stored_value = values.get_or_insert(context, step, value);
+      std::ofstream(log_path, std::ios::app) << stored_value << '\n';
     }
   }
 

@@ -247,6 +247,35 @@ def test_workers_run_while_the_file_server_stalls(cluster, table):
     cluster.assert_finished(EXPECTED_RESULT)
 
 
+def test_value_from_a_changed_file_reaches_no_object(cluster, table):
+    """The task never returns, so no publication checks the file."""
+    log_path = cluster.directory / "stored-values"
+    cluster.program = "stopping-search"
+    cluster.start_node("--input", table, "input-steps", 10**12, log_path, worker_count=1)
+    wait_until(log_path.exists, "a stored value")
+    with table.open("r+b") as file:
+        file.write(b"\x07")
+    assert f"input_file_changed: {table}" in cluster.wait_for_result()["error"]
+    assert set(log_path.read_text().split()) <= {"3"}
+
+
+def test_snapshot_awaits_the_file_server_and_fails_after_a_write(cluster, table):
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libstalled-attributes.so'}"]
+    founder = start_paused_job(cluster, table)
+    cluster.run_tool("snapshot").assert_exit_code(0)
+    saved_count = len(founder.read_events("snapshot_saved"))
+    stall_path = Path(f"{table}.stalled")
+    stall_path.touch()
+    with table.open("r+b") as file:
+        file.write(b"changed")
+    tool = cluster.start_process("lifeline", "snapshot", "--job-dir", cluster.job_directory)
+    time.sleep(1)  # A snapshot that does not wait is saved meanwhile.
+    stall_path.unlink()
+    assert tool.wait_for_exit() != 0
+    assert f"input_file_changed: {table}" in cluster.wait_for_result()["error"]
+    assert len(founder.read_events("snapshot_saved")) == saved_count
+
+
 def test_unusable_files_are_input_errors(cluster, table):
     os.mkfifo(cluster.directory / "pipe")
     table.write_bytes(b"123456789")
