@@ -5,6 +5,7 @@ lifeline_add_layer(os
     console.cpp
     crash_handler.cpp
     descendants.cpp
+    destructor_wait.cpp
     directory_guard.cpp
     elf_file.cpp
     event_loop.cpp

@@ -41,7 +41,9 @@ class ProxyProgram final : public ProcessProgram,
   [[nodiscard]] std::shared_ptr<SharedSignals> get_signals() const override {
     return template_process_->get_signals();
   }
-  void end_processes() override { template_process_->end_processes(); }
+  void end_processes(const std::function<bool()>& may_wait) override {
+    template_process_->end_processes(may_wait);
+  }
 
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     return program_->describe_arguments();

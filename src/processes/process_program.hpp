@@ -20,8 +20,9 @@ class ProcessProgram : public Program {
   /// Like ProgressReporter::evaluate_proposal. Throws InputError also after a crash or `timeout`.
   [[nodiscard]] virtual Proposal evaluate_in_worker(std::string json_text, Duration timeout) const = 0;
 
-  /// Ends all its processes. Later calls that need one throw ProcessLost.
-  virtual void end_processes() = 0;
+  /// Ends all its processes. Later calls that need one throw ProcessLost. It waits for the destructors of
+  /// idle workers while `may_wait` returns true.
+  virtual void end_processes(const std::function<bool()>& may_wait) = 0;
 };
 
 /// Each call of `run_main` starts with this. A template that runs `main` again reaches only the first.

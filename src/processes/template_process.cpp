@@ -167,11 +167,11 @@ Reply TemplateProcess::ask_template(const Request& request, std::span<const int>
   throw_user_exception(std::get<UserException>(message.content));
 }
 
-ProcessEnd TemplateProcess::reap_template(Duration timeout) {
+ProcessEnd TemplateProcess::reap_template(Duration timeout, const std::function<bool()>& may_wait) {
   channel_.reset();
   int wait_status = W_EXITCODE(0, SIGKILL);
   for (const Time deadline = get_monotonic_time() + timeout; ::waitpid(pid_, &wait_status, WNOHANG) == 0;) {
-    if (get_monotonic_time() >= deadline) {
+    if (get_monotonic_time() >= deadline && !(may_wait && may_wait())) {
       ::kill(pid_, SIGKILL);
     }
     std::this_thread::sleep_for(200us);
@@ -215,14 +215,14 @@ ProcessEnd TemplateProcess::reap_worker(const WorkerId& worker, Duration timeout
   return {.cause = "the end of the process from which it was forked", .is_external = true};
 }
 
-void TemplateProcess::end_processes() {
+void TemplateProcess::end_processes(const std::function<bool()>& may_wait) {
   has_ended_ = true;
   const std::scoped_lock lock(mutex_);
   for (const int socket : worker_sockets_) {
     ::shutdown(socket, SHUT_RDWR);
   }
   if (channel_) {
-    reap_template(exit_timeout);
+    reap_template(exit_timeout, may_wait);
   }
 }
 

@@ -28,7 +28,7 @@ class TemplateProcess {
   };
 
   TemplateProcess(std::shared_ptr<const Program> program, std::uint32_t worker_count);
-  ~TemplateProcess() { end_processes(); }
+  ~TemplateProcess() { end_processes({}); }
   TemplateProcess(const TemplateProcess&) = delete;
   TemplateProcess& operator=(const TemplateProcess&) = delete;
 
@@ -40,11 +40,13 @@ class TemplateProcess {
   /// Requires construct_search(). `node_socket` must stay open until reap_worker(). Throws like the former.
   WorkerId fork_worker(int node_socket, int worker_socket, const SharedBoundCells& cells);
 
-  /// Closes the worker's connection, kills it unless it ends within `timeout`, and returns how it has ended.
+  /// Closes the worker's connection, and returns how it has ended. It is killed after `timeout`, unless that
+  /// is positive and the worker is idle.
   ProcessEnd reap_worker(const WorkerId& worker, Duration timeout);
 
-  /// Ends the template and the workers for good, and gives idle ones a moment to destroy their state.
-  void end_processes();
+  /// Ends the template and the workers for good. Idle ones destroy their state for a moment, and then
+  /// while `may_wait` is set and returns true.
+  void end_processes(const std::function<bool()>& may_wait);
 
  private:
   // These require `mutex_`. The first three throw ProcessLost.
@@ -52,7 +54,7 @@ class TemplateProcess {
   void spawn_process();
   template <typename Reply, typename Request>
   Reply ask_template(const Request& request, std::span<const int> descriptors = {});
-  ProcessEnd reap_template(Duration timeout);
+  ProcessEnd reap_template(Duration timeout, const std::function<bool()>& may_wait = {});
 
   std::shared_ptr<const Program> program_;
   std::uint32_t worker_count_;

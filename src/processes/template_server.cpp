@@ -1,6 +1,7 @@
 #include "processes/template_server.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -9,6 +10,8 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <map>
+#include <ranges>
 #include <thread>
 
 #include "os/descendants.hpp"
@@ -24,8 +27,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// At the end of the node, the workers get this long to destroy the user's state.
-constexpr Duration worker_exit_timeout = 100ms;
+/// At the end of the node, a worker gets this long to return from its task.
+constexpr Duration task_exit_timeout = 100ms;
+
+/// Whether a worker is serving a request. The template shares it with that worker.
+using BusyFlag = std::shared_ptr<std::atomic<bool>>;
+
+BusyFlag make_busy_flag() {
+  constexpr std::size_t size = sizeof(std::atomic<bool>);
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) {
+    return nullptr;
+  }
+  return {std::construct_at(static_cast<std::atomic<bool>*>(address)),
+          [](void* flag) { ::munmap(flag, size); }};
+}
 
 OwnedDescriptor take_node_socket() {
   // NOLINTBEGIN(concurrency-mt-unsafe): no user code has run.
@@ -74,10 +90,7 @@ class TemplateServer {
                    connection_.get_channel().receive_message<TemplateRequest>());
       }
     } catch (const ChannelClosed&) {
-      const Time deadline = get_monotonic_time() + worker_exit_timeout;
-      for (const pid_t pid : worker_pids_) {
-        reap_worker(pid, deadline);
-      }
+      reap_all_workers();
     }
     connection_.remove_crash_handler();
     connection_.exit_normally();
@@ -114,19 +127,24 @@ class TemplateServer {
     std::vector<OwnedDescriptor> descriptors = connection_.get_channel().take_descriptors();
     connection_.flush_output(true);
     const pid_t template_pid = ::getpid();
+    BusyFlag is_busy = make_busy_flag();
+    if (!is_busy) {
+      return {.pid = -1, .error_number = errno};
+    }
     const pid_t pid = hooks_->fork_process ? hooks_->fork_process() : ::fork();
     if (pid == 0) {
-      run_worker(request, template_pid, std::move(descriptors));
+      run_worker(request, template_pid, std::move(descriptors), *is_busy);
     } else if (pid < 0) {
       return {.pid = pid, .error_number = errno};
     }
-    worker_pids_.push_back(pid);
+    workers_.emplace(pid, std::move(is_busy));
     return {.pid = pid};
   }
 
   // NOLINTNEXTLINE(bugprone-exception-escape): an exception must not reach the template's code.
   [[noreturn]] void run_worker(const ForkWorker& request, pid_t template_pid,
-                               std::vector<OwnedDescriptor> descriptors) noexcept {
+                               std::vector<OwnedDescriptor> descriptors,
+                               std::atomic<bool>& is_busy) noexcept {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != template_pid) {
       exit_process(EXIT_FAILURE);
@@ -138,33 +156,52 @@ class TemplateServer {
     std::ofstream("/proc/self/oom_score_adj") << 1000;
     NodeConnection connection(std::move(descriptors.at(0)), *hooks_);
     serve_worker(*program_, request, connection, *static_cast<const SharedSignals*>(signals_.get()),
-                 std::move(descriptors.at(1)));
+                 std::move(descriptors.at(1)), is_busy);
+    if (hooks_->destroy_workers) {
+      hooks_->destroy_workers();
+    }
     connection.exit_normally();
   }
 
+  /// With a timeout, an idle worker that exceeds it goes on to destroy the user's state.
   WaitStatus serve_request(const ReapWorker& request) {
-    const int wait_status = reap_worker(request.pid, get_monotonic_time() + request.timeout);
-    std::erase(worker_pids_, request.pid);
-    kill_children(worker_pids_);  // The worker's descendants have passed to this process.
-    return {wait_status};
-  }
-
-  static int reap_worker(pid_t pid, Time deadline) {
+    const Time deadline = get_monotonic_time() + request.timeout;
     int wait_status = 0;
-    while (::waitpid(pid, &wait_status, WNOHANG) == 0) {
+    while (::waitpid(request.pid, &wait_status, WNOHANG) == 0) {
       if (get_monotonic_time() >= deadline) {
-        ::kill(pid, SIGKILL);
+        if (request.timeout > Duration() && !*workers_.at(request.pid)) {
+          return {};
+        }
+        ::kill(request.pid, SIGKILL);
       }
       std::this_thread::sleep_for(200us);
     }
-    return wait_status;
+    workers_.erase(request.pid);
+    const auto pids = std::views::keys(workers_);
+    kill_children(
+        std::vector(pids.begin(), pids.end()));  // The worker's descendants have passed to this process.
+    return {wait_status};
+  }
+
+  /// Idle workers destroy the user's state, until the node kills this process.
+  void reap_all_workers() {
+    const Time deadline = get_monotonic_time() + task_exit_timeout;
+    for (; !workers_.empty(); std::this_thread::sleep_for(200us)) {
+      std::erase_if(workers_,
+                    [](const auto& worker) { return ::waitpid(worker.first, nullptr, WNOHANG) != 0; });
+      for (const auto& [pid, is_busy] : workers_) {
+        if (*is_busy && get_monotonic_time() >= deadline) {
+          ::kill(pid, SIGKILL);
+        }
+      }
+    }
   }
 
   Program* program_;
   const ProcessHooks* hooks_;
   NodeConnection connection_;
   std::shared_ptr<void> signals_;
-  std::vector<pid_t> worker_pids_;  ///< Those that have not been reaped.
+  std::map<pid_t, BusyFlag> workers_;  ///< Those that have not been reaped.
 };
 
 }  // namespace

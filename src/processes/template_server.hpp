@@ -14,6 +14,8 @@ namespace lifeline::detail {
 struct ProcessHooks {
   std::function<pid_t()> fork_process;  ///< Replaces fork().
   std::function<void()> flush_output;   ///< Precedes each fork, each publication and the exit.
+  std::function<void()>
+      destroy_workers;  ///< Releases the results of `make_worker` at the end of a worker process.
 };
 
 /// Whether a node has started this process as its template.

@@ -20,10 +20,12 @@ class WorkerServer {
         access_(connection, std::move(bound_cells), worker_count) {}
 
   /// Throws ChannelClosed at the end.
-  void serve_requests(std::optional<std::uint64_t> search_fingerprint) {
+  void serve_requests(std::optional<std::uint64_t> search_fingerprint, std::atomic<bool>& is_busy) {
     const UserCodeScope scope(origin_);
     while (true) {
+      is_busy = false;
       const auto request = connection_->get_channel().receive_message<WorkerRequest>();
+      is_busy = true;
       reap_orphans(get_monotonic_time());
       ChildMessage::Content reply;
       try {
@@ -156,12 +158,13 @@ class WorkerServer {
 }  // namespace
 
 void serve_worker(const Program& program, const ForkWorker& settings, NodeConnection& connection,
-                  const SharedSignals& signals, OwnedDescriptor bound_cells) {
+                  const SharedSignals& signals, OwnedDescriptor bound_cells, std::atomic<bool>& is_busy) {
   try {
     WorkerServer(program, connection, signals, std::move(bound_cells), settings.worker_count)
-        .serve_requests(settings.search_fingerprint);
+        .serve_requests(settings.search_fingerprint, is_busy);
   } catch (const ChannelClosed&) {  // NOLINT(bugprone-empty-catch): the node no longer needs this process.
   }
+  is_busy = false;
   destroy_thread_workers();
 }
 

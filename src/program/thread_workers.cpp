@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <shared_mutex>
 #include <thread>
 #include <vector>
 
@@ -27,15 +28,20 @@ struct ThreadWorkers::Registry {
     std::shared_ptr<Registry> registry;
 
     ~ThreadEntry() {
-      const std::scoped_lock lock(registry->mutex);
-      registry->workers.erase(std::this_thread::get_id());
+      const std::shared_lock destruction_lock(registry->destruction_mutex);
+      std::unique_lock lock(registry->mutex);
+      const auto entry = registry->workers.extract(std::this_thread::get_id());
+      lock.unlock();  // Slow destructors run in parallel.
     }
   };
 
-  std::mutex mutex;  ///< Held while a worker is destroyed, so that its owner outlives that.
+  std::shared_mutex
+      destruction_mutex;  ///< Held while a worker is destroyed, so that its owner outlives that.
+  std::mutex mutex;
   std::map<std::thread::id, std::shared_ptr<void>> workers;
 
   void destroy_workers() {
+    const std::scoped_lock destruction_lock(destruction_mutex);
     const std::scoped_lock lock(mutex);
     workers.clear();
   }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "os/destructor_wait.hpp"
 #include "os/memory.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/reclaim_delay.hpp"
@@ -66,7 +67,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
 void NodeContext::end_worker_processes() {
   if (process_program_) {
     workers_.stop();  // So that the losses are not taken for crashes.
-    process_program_->end_processes();
+    DestructorWait wait(get_settings().leave_timeout);
+    process_program_->end_processes([&wait] { return wait.may_continue(); });
   }
 }
 
