@@ -13,10 +13,13 @@ Python_add_library(python_native MODULE WITH_SOABI
   native/integer_maximization.cpp
   native/integer_minimization.cpp
   native/module.cpp
+  native/object_parts.cpp
   native/objects.cpp
   native/partial_result.cpp
   native/python_context.cpp
   native/search.cpp
+  native/snapshots.cpp
+  native/task_copy.cpp
   native/user_code.cpp
   native/value.cpp
   native/value_json.cpp)

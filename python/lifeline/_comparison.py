@@ -1,32 +1,44 @@
-"""Refuses a search that gives other results on a node than in the caller (journal/caller-comparison.md).
+"""Refuses a search that is another one on a node than in the caller (journal/caller-comparison.md).
 
-That reveals any state that no pickle contains, if it affects the subtrees that both solve.
+A new process loads and describes the search. Then both solve the same subtrees, which reveals any state that
+no pickle contains, if it affects those.
 """
 
 import contextlib
+import functools
 import os
 import pickle
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+from ._changes import list_names_after_call, watch_result_names
 from ._definition import Definition
 from ._errors import InputError
-from ._forking import NODE_ENVIRONMENT, call_in_fork, exit_with_parent
-from ._loading import collect_methods, load_definition
-from ._pickling import add_search_objects
+from ._forking import NODE_ENVIRONMENT, call_in_fork, exit_with_parent, keep_seeded_random_state
+from ._loading import collect_methods, list_method_names, load_definition
 from ._references import initial_objects
-from ._subtrees import ReusedBufferError, describe_sample, select_samples, solve_samples
+from ._subtrees import (
+    MAX_SELECTION_DURATION_S,
+    Passing,
+    Selection,
+    SubtreeSolver,
+    describe_sample,
+    select_samples,
+    solve_prefix,
+    solve_samples,
+)
 from ._summaries import Summary, get_number, is_different
 
 TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much later, and is not compared.
-# A result with two random outcomes seems to differ constantly with a probability below 10^-7.
+# A random result seems to differ constantly with a probability below 10^-7.
 REPETITION_COUNT = 13
+MAX_COMPARED_SEARCH_COUNT = 8
 NODE_SOURCE = f"import sys; sys.path.insert(0, sys.argv[1]); import {__name__} as node; node.serve_caller()"
 
 # The summary of each sample, in the caller and on the node.
-Outcome = tuple[list[Summary], list[Summary]]
+Outcome = Sequence[list[Summary]]
 
 
 class Difference(NamedTuple):
@@ -37,17 +49,19 @@ class Difference(NamedTuple):
 
 
 def serve_caller() -> None:
-    """Read the definition and the samples, and solve those once for each further byte of the input."""
+    """Read the definition and describe it. Then solve the samples of each further request."""
     exit_with_parent()
     requests, replies = open(os.dup(0), "rb"), open(os.dup(1), "wb")
     for descriptor in (0, 1):
         os.dup2(2, descriptor)
-    definition, samples = pickle.load(requests)
-    kind, searches = load_definition(definition)
-    methods = collect_methods(kind, searches[0])
-    while requests.read(1):
-        pickle.dump(call_in_fork(lambda: solve_samples(kind, methods, samples), TIMEOUT_S), replies)
+    loaded = load_definition(pickle.load(requests))
+    reply = loaded.describe_search().texts
+    while True:
+        pickle.dump(reply, replies)
         replies.flush()
+        index, samples = pickle.load(requests)
+        methods = collect_methods(loaded.kind, loaded.searches[index])
+        reply = call_in_fork(lambda: solve_samples(loaded.kind, methods, samples), TIMEOUT_S)
 
 
 def start_node() -> "subprocess.Popen[bytes]":
@@ -61,72 +75,172 @@ def start_node() -> "subprocess.Popen[bytes]":
     )
 
 
-def compare_with_node(search: object, definition: Definition) -> None:
-    """Raise InputError if a result differs. The job itself reports any other failure."""
-    kind = definition.header["kind"]
+def select_search_indices(searches: list[Any]) -> list[int]:
+    """Prefer the first of each class, and then spread the indices over the list."""
+    first_indices = {type(search): index for index, search in reversed(list(enumerate(searches)))}
+    step = (len(searches) - 1) / (MAX_COMPARED_SEARCH_COUNT - 1)
+    spread_indices = [round(step * number) for number in reversed(range(MAX_COMPARED_SEARCH_COUNT))]
+    return list(dict.fromkeys([*sorted(first_indices.values()), *spread_indices]))[:MAX_COMPARED_SEARCH_COUNT]
 
-    def call_in_caller(function: Callable[[], Any]) -> Any:
+
+class Comparison:
+    def __init__(self, definition: Definition, node: "subprocess.Popen[bytes]") -> None:
+        self.definition, self.node, self.kind = definition, node, definition.header["kind"]
+        self.caller_names = list_names_after_call()
+
+    def send_request(self, request: Any) -> None:
+        assert self.node.stdin is not None
+        pickle.dump(request, self.node.stdin)
+        self.node.stdin.flush()
+
+    def read_reply(self) -> Any:
+        assert self.node.stdout is not None
+        return pickle.load(self.node.stdout)
+
+    def call_in_caller(self, search: Any, function: Callable[[dict[str, Any]], Any]) -> Any:
+        """Return `function(methods)` from a fork, or None."""
+
         def add_objects_and_call() -> Any:
-            initial_objects.user_module_names.update(definition.header["variables"])
-            add_search_objects(definition.objects)
-            return function()
+            restore_random_state()
+            initial_objects.add_search_objects(self.definition.objects)
+            return function(collect_methods(self.kind, search))
 
+        restore_random_state = keep_seeded_random_state(self.definition.seeds_random)
         return call_in_fork(add_objects_and_call, TIMEOUT_S)
 
-    def solve_on_both_sides() -> Outcome:
-        assert node.stdin is not None and node.stdout is not None
-        node.stdin.write(b"\n")
-        node.stdin.flush()
-        summaries = call_in_caller(lambda: solve_samples(kind, collect_methods(kind, search), samples))
-        return summaries or [], (summaries and pickle.load(node.stdout)) or []
+    def compare_description(self) -> None:
+        if path := self.definition.description.find_difference(self.read_reply(), is_exact_only=True):
+            raise InputError(
+                f"`{path}` would differ on the nodes, which get the search as a pickle. A `__reduce__`, "
+                "`__getstate__` or `__setstate__` loses a part of it, or the hash of a key has changed "
+                "since its insertion. If the difference is harmless, pass compare_with_caller=False"
+            )
 
+    def select_samples(self, search: Any) -> Selection | None:
+        def make_watch() -> Any:
+            return watch_result_names(search, list_method_names(search), self.caller_names)
+
+        selection: Selection | str | None = self.call_in_caller(
+            search, lambda methods: select_samples(self.kind, methods, make_watch)
+        )
+        if isinstance(selection, str):
+            raise InputError(selection)
+        return selection
+
+    def compare_samples(self, search: Any, index: int, samples: list[bytes]) -> None:
+        def solve_after_root(methods: dict[str, Any]) -> list[Summary]:
+            SubtreeSolver(self.kind, methods, None).make_root()  # Most workers do not call it.
+            return solve_samples(self.kind, methods, samples)
+
+        def solve_on_both_sides() -> Outcome:
+            self.send_request((index, samples))
+            summaries = self.call_in_caller(search, solve_after_root)
+            return summaries or [], self.read_reply() or []
+
+        if difference := find_difference(solve_on_both_sides):
+            sample = samples[difference.sample_index]
+            raise InputError(
+                "the nodes would compute another result than this process: for the task "
+                f"{self.call_in_caller(search, lambda _: describe_sample(sample))} and its descendants, "
+                f"`{difference.path}` is {difference.number} here and {difference.node_number} on a node. "
+                "The search depends on state that no pickle contains, such as a seeded random generator, "
+                "what a call has stored inside a library, `globals()`, or the order of a set that a task "
+                "builds. Make that state an attribute of the search, set it at the top level of a module of "
+                "your own that the search imports, or use `sorted`. If the difference is harmless, pass "
+                "compare_with_caller=False"
+            )
+
+    def compare_repetition(self, search: Any, task_count: int) -> None:
+        def solve_twice(methods: dict[str, Any]) -> Any:
+            return [solve_prefix(self.kind, methods, Passing.COPIED, task_count) for _ in range(2)]
+
+        if difference := find_difference(lambda: self.call_in_caller(search, solve_twice) or [[], []]):
+            raise InputError(
+                f"the result depends on which tasks a worker has run before: for the first {task_count} "
+                f"tasks, `{difference.path}` is {difference.number}, and {difference.node_number} when they "
+                "are repeated. They change the search or a global variable, of which each worker has its "
+                "own copy. Use `spawn_unique` or `get_key` for visited states, and a BranchAndBound or a "
+                "MinimumRecord for the best value. If the difference is harmless, pass "
+                "compare_with_caller=False"
+            )
+
+    def compare_passing(self, search: Any, task_count: int) -> None:
+        """Refuse a search that needs its children to share an object. Copies are right if it reuses one."""
+
+        def solve_with(passing: Passing) -> list[Summary]:
+            solve = functools.partial(solve_prefix, self.kind, passing=passing, task_count=task_count)
+            return self.call_in_caller(search, solve) or []
+
+        def solve_both_ways() -> Outcome:
+            outcome = solve_with(Passing.SHARED), solve_with(Passing.COPIED)
+            if list_differences(outcome):
+                recursive_summaries = solve_with(Passing.RECURSIVE)
+                if not recursive_summaries or list_differences((outcome[0], recursive_summaries)):
+                    return [], []
+            return outcome
+
+        if difference := find_difference(solve_both_ways):
+            raise InputError(
+                f"the result depends on the identity of an object in a task: for the first {task_count} "
+                f"tasks, `{difference.path}` is {difference.number} in the plain recursion, and "
+                f"{difference.node_number} with the copies that `spawn` and `yield` make. Only an unchanged "
+                "object of the search or of a module is not copied. Keep a cache of such an object in a "
+                "`functools.cached_property`, compare with `==` instead of `is`, and let no tasks "
+                "communicate through an object. If the copies are right, pass compare_with_caller=False"
+            )
+
+    def compare_search(self, search: Any, index: int, selection: Selection | None) -> None:
+        if selection is None:
+            return
+        if selection.samples:
+            self.compare_samples(search, index, selection.samples)
+        if selection.duration_s < 2 * MAX_SELECTION_DURATION_S:
+            if selection.has_mutable_tasks:
+                self.compare_passing(search, selection.task_count)
+            if selection.has_changed_objects:
+                self.compare_repetition(search, selection.task_count)
+
+
+def compare_with_node(searches: list[Any], definition: Definition) -> None:
+    """Raise InputError if the search or a result differs. The job itself reports any other failure."""
     with contextlib.suppress(BrokenPipeError, EOFError), start_node() as node:
         try:
-            samples = call_in_caller(lambda: select_samples(kind, collect_methods(kind, search)))
-            if isinstance(samples, ReusedBufferError):
-                raise InputError(str(samples))
-            if samples:
-                pickle.dump((definition.data, samples), node.stdin)  # type: ignore[arg-type]
-                if difference := find_difference(solve_on_both_sides):
-                    sample = samples[difference.sample_index]
-                    raise make_refusal(call_in_caller(lambda: describe_sample(sample)), difference)
+            comparison = Comparison(definition, node)
+            comparison.send_request(definition.data)
+            for index in select_search_indices(searches):
+                selection = comparison.select_samples(searches[index])
+                if index == 0:  # The node has loaded the search meanwhile.
+                    comparison.compare_description()
+                comparison.compare_search(searches[index], index, selection)
         finally:
             node.kill()
 
 
-def find_difference(solve_on_both_sides: Callable[[], Outcome]) -> Difference | None:
-    """Ignore each part of a result that also differs between repetitions, as a time or a random sum does."""
-    outcome = solve_on_both_sides()
-    differences = [
+def list_differences(outcome: Outcome) -> list[tuple[int, str]]:
+    """Return the index of the sample and the path of each."""
+    return [
         (index, path)
         for index, (summary, node_summary) in enumerate(zip(*outcome))
         for path in summary | node_summary
         if is_different(summary, node_summary, path)
     ]
+
+
+def find_difference(solve_on_both_sides: Callable[[], Outcome]) -> Difference | None:
+    """Ignore each part of a result that varies on the first side, as a time or a random sum does."""
+    outcome = solve_on_both_sides()
+    differences = list_differences(outcome)
     for _ in range(REPETITION_COUNT - 1):
         if not differences:
             break
-        repetition = solve_on_both_sides()
+        summaries, node_summaries = solve_on_both_sides()
         differences = [
             (index, path)
             for index, path in differences
-            if all(
-                summaries and not is_different(summaries[index], first_summaries[index], path)
-                for summaries, first_summaries in zip(repetition, outcome)
-            )
+            if summaries and not is_different(summaries[index], outcome[0][index], path)
+            if node_summaries and is_different(summaries[index], node_summaries[index], path)
         ]
     if not differences:
         return None
     index, path = differences[0]
     return Difference(index, path, *(get_number(summaries[index], path) for summaries in outcome))
-
-
-def make_refusal(task_description: str, difference: Difference) -> InputError:
-    return InputError(
-        f"the nodes would compute another result than this process: for the task {task_description} and its "
-        f"descendants, `{difference.path}` is {difference.number} here and {difference.node_number} on a "
-        "node. The search depends on state that no pickle contains, such as what a call has stored inside a "
-        "library, `globals()`, or the order of a set that a task builds. Make that state an attribute of the "
-        "search, set it at the top level of a module of your own that the search imports, or use `sorted`. "
-        "If the difference is harmless, pass compare_with_caller=False"
-    )

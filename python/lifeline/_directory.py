@@ -1,5 +1,6 @@
 """The files of a Python job in `python/` of its job directory, and its command line."""
 
+import contextlib
 import json
 import os
 import shlex
@@ -11,9 +12,18 @@ from typing import Any
 
 from . import _native
 from ._comparison import compare_with_node
-from ._definition import Header, list_changed_files, list_changed_variables, make_definition, split_definition
+from ._definition import (
+    Definition,
+    convert_header,
+    find_changed_part,
+    list_changed_files,
+    list_changed_variables,
+    make_definition,
+    split_definition,
+)
 from ._errors import InputError
 from ._forking import NODE_ENVIRONMENT
+from ._result_classes import ClassLayouts
 from ._searches import PythonSearch
 from ._solvers import Solver
 
@@ -44,7 +54,11 @@ def get_program_kind(search: object) -> str:
             "expected an instance of a lifeline.Search, Enumeration, BranchAndBound, Decision, "
             f"Fold, Clique, Knapsack or Ising, got {search!r}"
         )
-    return search.program_name if isinstance(search, Solver) else search._get_kind()
+    if isinstance(search, Solver):
+        return search.program_name
+    kind = search._get_kind()
+    search._check_methods()
+    return kind
 
 
 class JobDirectory:
@@ -60,6 +74,12 @@ class JobDirectory:
 
     def has_float_objective(self) -> bool:
         return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
+
+    def read_class_layouts(self) -> ClassLayouts:
+        with contextlib.suppress(OSError), self.definition_path.open("rb") as file:
+            if (line := file.readline()).startswith(b"{"):  # The input of a solver has no header.
+                return split_definition(line)[0].get("classes", {})
+        return {}
 
     def store_search(
         self, search: Searches, process_state: Iterable[str], compare_with_caller: bool
@@ -121,20 +141,25 @@ class JobDirectory:
         """Two pickles of one search differ, so a job keeps its first."""
         definition = make_definition(search, kind, process_state)
         if compare_with_caller:
-            compare_with_node(search[0] if isinstance(search, list) else search, definition)
+            compare_with_node(search if isinstance(search, list) else [search], definition)
         if self.has_job():
-            self.verify_stored_definition(definition.header)
+            self.verify_stored_definition(search, definition, process_state)
         else:
             write_file(self.definition_path, definition.data)
 
-    def verify_stored_definition(self, header: Header) -> None:
+    def verify_stored_definition(
+        self, search: Searches, definition: Definition, process_state: list[str]
+    ) -> None:
         stored_definition = self.definition_path.read_bytes()
-        stored_header = split_definition(stored_definition)[0] if stored_definition.startswith(b"{") else None
-        if stored_header is None or (stored_header["kind"], stored_header["digest"]) != (
-            header["kind"],
-            header["digest"],
-        ):
+        if not stored_definition.startswith(b"{"):
             raise self.make_mismatch_error("a search with other data or source code")
+        stored_header = split_definition(stored_definition)[0]
+        header = convert_header(definition.header, stored_header, search, process_state)
+        if (stored_header["kind"], stored_header["digest"]) != (header["kind"], header["digest"]):
+            path = find_changed_part(definition, stored_header)
+            raise self.make_mismatch_error(
+                "a search with other data or source code" + (f", as in `{path}`" if path else "")
+            )
         if names := list_changed_variables(header, stored_header):
             raise self.make_mismatch_error(
                 f"a search with another value of {', '.join(names[:5])}. List a variable that is no input of "

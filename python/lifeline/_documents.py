@@ -1,8 +1,10 @@
 """The result and status documents."""
 
+import contextvars
 import json
 from typing import Any
 
+from ._result_classes import ClassLayouts, stored_layouts
 from ._values import restore_object
 
 
@@ -31,8 +33,14 @@ def convert_infinities(fields: dict[str, Any]) -> None:
                 convert_infinities(part)
 
 
-def parse_document(text: str | bytes, has_float_objective: bool) -> Document:
-    document: Document = json.loads(text, object_hook=convert_json_object)
+def parse_json(text: str | bytes) -> Any:
+    return json.loads(text, object_hook=convert_json_object)
+
+
+def parse_document(text: str | bytes, has_float_objective: bool, class_layouts: ClassLayouts) -> Document:
+    context = contextvars.copy_context()
+    context.run(stored_layouts.set, (class_layouts, parse_json))
+    document: Document = context.run(parse_json, text)
     if has_float_objective:
         convert_infinities(document)
     return document

@@ -9,7 +9,7 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING
 
-from ._tasks import dump_task, load_task
+from ._tasks import dump_exception, load_task
 
 if TYPE_CHECKING:
     from ._job import Job
@@ -60,7 +60,7 @@ def record_exception(exception: BaseException, trace: TracebackType | None) -> s
         assert exception_directory is not None
         path = exception_directory / f"exception-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
         partial_path = path.with_name(f"partial-{path.name}-{os.getpid()}")
-        partial_path.write_bytes(pickle.dumps((text, dump_task(exception))))
+        partial_path.write_bytes(pickle.dumps((text, dump_exception(exception))))
         partial_path.replace(path)
     return text
 

@@ -5,6 +5,7 @@ import ctypes
 import gc
 import os
 import pickle
+import random
 import re
 import resource
 import signal
@@ -55,6 +56,21 @@ def disable_thread_pools() -> None:
                 getattr(ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD), name)(1)
 
 
+def reseed_unseeded_numpy_generator() -> None:
+    """Like `random`, it must differ between forks. `numpy.random.seed` removes the seed sequence."""
+    if "numpy.random" in sys.modules:
+        numpy_random = sys.modules["numpy.random"]
+        generator = numpy_random.mtrand._rand._bit_generator
+        if generator._seed_seq is not None:
+            generator.state = type(generator)().state
+
+
+def keep_seeded_random_state(is_seeded: bool) -> Callable[[], None]:
+    """Return the function for a fork, in which Python has reseeded the module `random`."""
+    state = random.getstate()
+    return lambda: random.setstate(state) if is_seeded else None
+
+
 def isolate_process(result_descriptor: int) -> None:
     """Discard the output, and make each use of the parent's files and connections an error."""
     os.setpgid(0, 0)
@@ -66,8 +82,7 @@ def isolate_process(result_descriptor: int) -> None:
     for descriptor in descriptors - {result_descriptor, null_descriptor, unusable_descriptor}:
         os.dup2(null_descriptor if descriptor <= 2 else unusable_descriptor, descriptor)
     sys.stdout = sys.stderr = open(null_descriptor, "w", errors="replace")
-    if "numpy.random" in sys.modules:  # Like `random`, it must differ between forks.
-        sys.modules["numpy.random"].seed()
+    reseed_unseeded_numpy_generator()
 
 
 def run_child(function: Callable[[], Any], result_file: IO[bytes]) -> NoReturn:

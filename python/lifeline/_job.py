@@ -49,7 +49,7 @@ class Job:
     def get_status(self, timeout_s: float = 5) -> Document:
         """Return the fields of `lifeline status --json`. Raise JobError if no node answers in time."""
         text = self._run_tool("status", "--json", f"--timeout-s={timeout_s}")
-        return parse_document(text, self._files.has_float_objective())
+        return self._parse_document(text)
 
     def watch(self, interval_s: float = 1) -> Iterator[Document]:
         """Yield the status of the running job repeatedly, and then the one in which it has ended."""
@@ -142,8 +142,11 @@ class Job:
                 self._read_result()
             raise make_exit_error(exit_code, diagnostics)
 
+    def _parse_document(self, text: bytes) -> Document:
+        return parse_document(text, self._files.has_float_objective(), self._files.read_class_layouts())
+
     def _read_result(self) -> Document:
-        document = parse_document(self._files.result_path.read_bytes(), self._files.has_float_objective())
+        document = self._parse_document(self._files.result_path.read_bytes())
         if document.state == "cancelled":
             raise JobError(f"the job in {self.directory} was cancelled: {document.error}")
         if document.state == "failed":

@@ -9,16 +9,16 @@ import inspect
 import re
 import sys
 import types
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from ._module_pickling import get_namespace
-from ._references import SCALAR_TYPES
+from ._reduction import SCALAR_TYPES, get_namespace
 from ._values import is_numpy_instance
 from ._variables import is_process_state, make_refusal
 
 MAX_DEPTH = 3
+MAX_DECIMAL_BIT_COUNT = 14_000  # `repr` refuses more than 4,300 digits.
 
 
 class LibraryState(NamedTuple):
@@ -26,8 +26,8 @@ class LibraryState(NamedTuple):
     settings: dict[str, dict[str, str]]  # By the name of the module, and by the full name.
 
 
-def collect_identifiers(source_paths: Iterable[str]) -> set[str]:
-    """Cover those files, the script, the cells of a notebook, and code that has no file."""
+def read_user_source(source_paths: Iterable[str]) -> str:
+    """Cover those files, the script, the cells of a notebook, and the names of code that has no file."""
     main_members = get_namespace(sys.modules["__main__"])
     paths = [Path(path) for path in (*source_paths, main_members.get("__file__")) if path]
     texts = [path.read_text(errors="replace") for path in paths if path.is_file()]
@@ -35,7 +35,12 @@ def collect_identifiers(source_paths: Iterable[str]) -> set[str]:
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
         texts += frame.f_code.co_names if frame.f_globals.get("__name__") == "__main__" else ()
-    return set(re.findall(r"\w+", " ".join(texts)))
+    return " ".join(texts)
+
+
+def seeds_random(source: str) -> bool:
+    """Whether it calls `seed` of the standard module, whose state does not show that."""
+    return re.search(r"(?<![.\w])random[. ]seed\b|from random import [\w, (]*\bseed\b", source) is not None
 
 
 def describe_code(value: Any) -> str:
@@ -57,10 +62,13 @@ def list_code(name: str, value: Any, identifiers: Collection[str]) -> Iterator[t
 
 
 def list_data(name: str, value: Any, depth: int = 0) -> Iterator[tuple[str, str]]:
-    if type(value) in SCALAR_TYPES or is_numpy_instance(value, "generic"):
+    if type(value) is int and value.bit_length() > MAX_DECIMAL_BIT_COUNT:
+        yield name, hex(value)
+    elif type(value) in SCALAR_TYPES or is_numpy_instance(value, "generic"):
         yield name, repr(value)
     elif is_numpy_instance(value, "ndarray") and not value.dtype.hasobject:
-        yield name, f"an array with the hash {hashlib.sha256(value.tobytes()).hexdigest()[:16]}"
+        contents = sys.modules["numpy"].asarray(value).tobytes()  # That of `numpy.ma.masked` raises.
+        yield name, f"an array with the hash {hashlib.sha256(contents).hexdigest()[:16]}"
     elif depth < MAX_DEPTH:
         if issubclass(type(value), (dict, list, tuple, set)):
             yield name, f"a {type(value).__name__} of length {len(value)}"
@@ -81,7 +89,7 @@ def list_fields(value: Any) -> list[tuple[Any, Any]]:
         return []
     return [
         (key, field)
-        for key, field in {**vars(type(value)), **vars(value)}.items()
+        for key, field in {**vars(type(value)), **getattr(value, "__dict__", {})}.items()
         if key[:2] != "__" and not callable(field) and (key[:1] != "_" or type(field) in (int, float, str))
     ]
 
@@ -89,7 +97,7 @@ def list_fields(value: Any) -> list[tuple[Any, Any]]:
 def describe_library(module_name: str, identifiers: Collection[str]) -> dict[str, str]:
     module, settings = sys.modules[module_name], dict[str, str]()
     is_standard = module_name.partition(".")[0] in sys.stdlib_module_names  # Its data describes the process.
-    for key, value in get_namespace(module).items():
+    for key, value in dict(get_namespace(module)).items():
         name = f"{module_name}.{key}"
         # A setter may have assigned such a number.
         is_private_number = not is_standard and key[:1] == "_" and type(value) in (int, float)
@@ -102,11 +110,13 @@ def describe_library(module_name: str, identifiers: Collection[str]) -> dict[str
     return settings
 
 
-def capture_library_state(own_paths: dict[str, str], process_state: Collection[str]) -> LibraryState:
-    state = LibraryState(collect_identifiers(own_paths.values()), {})
+def capture_library_state(
+    source: str, own_names: Container[str], process_state: Collection[str]
+) -> LibraryState:
+    state = LibraryState(set(re.findall(r"\w+", source)), {})
     for module_name, module in sys.modules.copy().items():
         parts = module_name.split(".")
-        is_library = module_name not in own_paths and parts[0] not in ("__main__", __package__)
+        is_library = module_name not in own_names and parts[0] not in ("__main__", __package__)
         if is_library and state.identifiers.issuperset(parts) and issubclass(type(module), types.ModuleType):
             settings = describe_library(module_name, state.identifiers).items()
             state.settings[module_name] = {

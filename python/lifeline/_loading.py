@@ -11,14 +11,18 @@ import pickle
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from . import _errors, _pickling
+from . import _errors, _native, _pickling
+from ._changes import SET_UP_METHOD_NAMES, forbid_changes
 from ._definition import hash_file, split_definition
+from ._description import Describer, Description
+from ._format_1 import VariableCodecOfFormat1, load_search_of_format_1
 from ._libraries import LibraryState, verify_libraries
+from ._module_pickling import VariableCodec
+from ._reduction import import_cloudpickle
 from ._searches import count_parameters
-from ._tasks import dump_task, load_task
-from ._variables import ModuleState, ModuleSynchronizer
+from ._variables import ModuleSynchronizer
 
 MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
 METHOD_NAMES = (
@@ -69,10 +73,13 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
     """Makes each imported module equal to the caller's, or refuses it."""
 
     def __init__(
-        self, modules: dict[str, tuple[str, str]], module_state: ModuleState, library_state: LibraryState
+        self,
+        modules: dict[str, tuple[str, str]],
+        synchronizer: ModuleSynchronizer,
+        library_state: LibraryState,
     ) -> None:
         self.modules = modules
-        self.synchronizer = ModuleSynchronizer(module_state)
+        self.synchronizer = synchronizer
         self.library_state = library_state
         self.is_importing_own_module = False
         self.is_verification_deferred = False
@@ -120,56 +127,73 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
         return spec
 
 
-def bind_worker(execute: Callable[..., None], make_worker: Callable[[], Any]) -> Callable[[Any, Any], None]:
+def bind_worker(methods: dict[str, Any], make_worker: Callable[[], Any], takes_worker: bool) -> None:
+    """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
     get_worker = functools.cache(make_worker)  # Its first call follows the fork.
-    return lambda task, context: execute(task, get_worker(), context)
+
+    def call_after_worker(method: Callable[..., Any], *arguments: Any) -> Any:
+        get_worker()
+        return method(*arguments)
+
+    if takes_worker:
+        execute = methods["execute"]
+        methods["execute"] = lambda task, context: execute(task, get_worker(), context)
+    else:
+        methods.update(
+            {name: functools.partial(call_after_worker, method) for name, method in methods.items()}
+        )
 
 
 def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
     """The root may be an object of the search, which tasks change in place before it is rolled back."""
-    encodings: list[bytes] = []
-
-    def make_or_restore_root() -> Any:
-        if encodings:
-            return load_task(encodings[0])
-        root = make_root()
-        with contextlib.suppress(Exception):  # A root that stays in its worker needs no pickle.
-            encodings.append(dump_task(root))
-        return root
-
-    return make_or_restore_root
+    get_root = functools.cache(lambda: _native.copy_task(make_root()))
+    return lambda: _native.copy_task(_native.restore_task(*get_root()))[0]
 
 
-def complete_round_methods(methods: dict[str, Any]) -> None:
+def complete_round_methods(methods: dict[str, Any], search: Any) -> None:
     """Give the methods of a search with rounds all the parameters that native/search.cpp passes."""
     make_root, report = methods["make_root"], methods.get("report")
     methods.setdefault("set_up", lambda context: None)
-    if not inspect.signature(make_root).parameters:
+    if not inspect.signature(search.make_root).parameters:
         methods["make_root"] = lambda round: make_root()
     if report is not None and count_parameters(report) == 1:
         methods["report"] = lambda result, context: report(result)
 
 
-def load_definition(definition: bytes) -> tuple[str, list[Any]]:
-    """Return the kind and the searches."""
+class LoadedSearches(NamedTuple):
+    kind: str
+    searches: list[Any]
+    describe_search: Callable[[], Description]
+
+
+def load_definition(definition: bytes) -> LoadedSearches:
     header, pickles = split_definition(definition)
     module_state, library_state, pickled_search = pickle.loads(pickles)
     sys.path[:1] = header["path"]  # `_main.py` has added the first entry.
-    _pickling.get_pickler_class()  # Before the fork, and before an import can need it.
-    finder = SynchronizingFinder(header["modules"], module_state, library_state)
+    sys.setrecursionlimit(header.get("recursion_limit", sys.getrecursionlimit()))
+    import_cloudpickle()  # Before the fork, and before an import can need it.
+    synchronizer = ModuleSynchronizer(
+        module_state, VariableCodec if "format" in header else VariableCodecOfFormat1
+    )
+    finder = SynchronizingFinder(header["modules"], synchronizer, library_state)
     sys.meta_path.insert(0, finder)
     linecache.cache.update({name: (0, None, lines, name) for name, lines in header["cells"].items()})
     with finder.defer_verification():
-        search = _pickling.load_search(pickled_search)
+        load_search = _pickling.load_search if "format" in header else load_search_of_format_1
+        search, module_object_ids = load_search(pickled_search)
     gc.freeze()  # Collections in the workers would copy the pages that they share.
-    return header["kind"], search if isinstance(search, list) else [search]
+    return LoadedSearches(
+        header["kind"],
+        search if isinstance(search, list) else [search],
+        lambda: Describer(None, module_object_ids).describe_value(search, "search"),
+    )
 
 
 class LoadedDefinition:
     """The one definition of this process, or the exception from its loading."""
 
     def __init__(self) -> None:
-        self.outcome: tuple[str, list[Any]] | Exception | None = None
+        self.outcome: LoadedSearches | Exception | None = None
 
     def load_once(self, definition: bytes) -> None:
         try:
@@ -177,7 +201,7 @@ class LoadedDefinition:
         except Exception as error:
             self.outcome = error
 
-    def get_searches(self) -> tuple[str, list[Any]]:
+    def get_searches(self) -> LoadedSearches:
         assert self.outcome is not None
         if isinstance(self.outcome, Exception):
             raise self.outcome
@@ -187,13 +211,23 @@ class LoadedDefinition:
 loaded_definition = LoadedDefinition()
 
 
+def list_method_names(search: Any) -> tuple[str, ...]:
+    return tuple(name for name in (*METHOD_NAMES, "make_worker") if hasattr(search, name))
+
+
 def collect_methods(kind: str, search: Any) -> dict[str, Any]:
-    methods = {name: getattr(search, name) for name in METHOD_NAMES if hasattr(search, name)}
-    if hasattr(search, "make_worker") and "execute" in methods:
-        methods["execute"] = bind_worker(search.execute, search.make_worker)
+    method_names = list_method_names(search)
+    methods = {
+        name: forbid_changes(search, name, method_names)
+        if name in SET_UP_METHOD_NAMES
+        else getattr(search, name)
+        for name in method_names
+    }
+    if make_worker := methods.pop("make_worker", None):
+        bind_worker(methods, make_worker, kind in ("search", "rounds"))
     if kind == "rounds":
-        complete_round_methods(methods)
-    elif kind == "search":
+        complete_round_methods(methods, search)
+    else:
         methods["make_root"] = make_repeatable(methods["make_root"])
     methods["preserves_spawn_order"] = bool(getattr(search, "preserves_spawn_order", False))
     methods["takes_threshold"] = "make_children" in methods and count_parameters(search.make_children) > 1
@@ -202,7 +236,7 @@ def collect_methods(kind: str, search: Any) -> dict[str, Any]:
 
 @functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
 def get_methods(search_index: int) -> dict[str, Any]:
-    kind, searches = loaded_definition.get_searches()
+    kind, searches, _ = loaded_definition.get_searches()
     return collect_methods(kind, searches[search_index])
 
 

@@ -8,16 +8,17 @@ import collections
 import enum
 import functools
 import importlib
-import types
 from collections.abc import Callable, Container, Iterable
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
+from . import _native
+from ._reduction import SCALAR_TYPES, is_exact_array, is_importable, is_user_class, list_slots
 from ._sets import BASE_SET_TYPES
 
 SEARCH_ROOT = ("",)
-MAX_STEP_COUNT = 64
-NAMED_TYPES = (type, enum.Enum, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
-SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
+MAX_STEP_COUNT = 2048
+NAMED_TYPES = (type, enum.Enum, ModuleType, BuiltinFunctionType, CodeType)
 SEQUENCE_TYPES = (list, tuple, collections.deque, set, frozenset)  # Sets have the order of the caller.
 
 # The names of the module, of the enclosing classes and of the variable.
@@ -28,15 +29,8 @@ ObjectIndex = dict[int, tuple[Reference, Any]]  # By id.
 
 
 def list_fields(value: Any) -> dict[str, Any]:
-    slots = [
-        member
-        for base in type(value).__mro__
-        if "__slots__" in vars(base)
-        for member in vars(base).values()
-        if isinstance(member, types.MemberDescriptorType)
-    ]
-    fields = {slot.__name__: getattr(value, slot.__name__, None) for slot in slots}
-    fields.update(vars(value) if type(value).__dictoffset__ != 0 else {})
+    fields = {name: getattr(value, name, None) for name in list_slots(type(value))}
+    fields.update(getattr(value, "__dict__", {}) if type(value).__dictoffset__ != 0 else {})
     return fields
 
 
@@ -46,9 +40,18 @@ def list_parts(value: Any) -> dict[Step, Any]:
         parts.update(enumerate(part for entry in dict.items(value) for part in entry))
     elif issubclass(type(value), SEQUENCE_TYPES):
         parts.update(enumerate(value))
+    elif is_exact_array(value) and value.dtype.kind == "O":
+        parts.update(enumerate(value.flat))
     if type(value) not in (dict, *SEQUENCE_TYPES, *BASE_SET_TYPES):
         parts.update(list_fields(value).items())
     return parts
+
+
+def is_named_object(value: Any) -> bool:
+    """Whether a pickle keeps its identity without a reference. A function of the script is in the search."""
+    if type(value) is FunctionType:
+        return is_importable(value) or value.__globals__.get("__name__") == "__main__"
+    return issubclass(type(value), SCALAR_TYPES + NAMED_TYPES)
 
 
 def index_objects(
@@ -62,10 +65,10 @@ def index_objects(
     while queue:
         (root, steps), value = entry = queue.popleft()
         kind = type(value)
-        if issubclass(kind, SCALAR_TYPES + NAMED_TYPES) or id(value) in objects or id(value) in excluded_ids:
+        if id(value) in objects or id(value) in excluded_ids or is_named_object(value):
             continue
         objects[id(value)] = entry
-        is_container = issubclass(kind, (dict, types.SimpleNamespace, *SEQUENCE_TYPES))
+        is_container = issubclass(kind, (dict, SimpleNamespace, *SEQUENCE_TYPES)) or is_exact_array(value)
         if len(steps) < MAX_STEP_COUNT and (is_container or kind.__module__ in user_modules):
             for step, part in list_parts(value).items():
                 if type(part) not in SCALAR_TYPES:
@@ -88,43 +91,54 @@ def index_module_objects(
 
 def make_resolver() -> Callable[[Reference], Any]:
     """Return a function that finds an object of a module, and lists the parts of each container once."""
-
-    @functools.cache
-    def find_parts(root: Root, steps: tuple[Step, ...]) -> dict[Step, Any]:
-        return list_parts(resolve_reference((root, steps)))
+    listings: dict[int, tuple[dict[Step, Any], Any]] = {}  # By the id of the container.
 
     def resolve_reference(reference: Reference) -> Any:
         root, steps = reference
-        if steps:
-            return find_parts(root, steps[:-1])[steps[-1]]
-        return vars(functools.reduce(getattr, root[1:-1], importlib.import_module(root[0])))[root[-1]]
+        value = vars(functools.reduce(getattr, root[1:-1], importlib.import_module(root[0])))[root[-1]]
+        for step in steps:
+            if id(value) not in listings:
+                listings[id(value)] = list_parts(value), value
+            value = listings[id(value)][0][step]
+        return value
 
     return resolve_reference
 
 
-class InitialObjects:
-    """The objects that precede the tasks in each process, and whose identity a task may use.
+def has_identity(value: Any) -> bool:
+    """Whether a task can tell `value` from a copy, by a change or by the documented use of `is`."""
+    kind = type(value)
+    if kind in (tuple, frozenset, MethodType) or issubclass(kind, SCALAR_TYPES + NAMED_TYPES):
+        return is_user_class(kind) and not issubclass(kind, NAMED_TYPES)
+    if kind is dict:
+        return "__builtins__" not in value  # It would be the globals of a function.
+    if kind is FunctionType:
+        return not is_importable(value)
+    return getattr(kind, "__hash__") in (None, object.__hash__) or is_user_class(kind)
 
-    They are the instances of the user's classes, and those of a library that are equal only to themselves.
-    """
+
+class InitialObjects:
+    """The objects that precede the tasks in each process. A task refers to them while they are unchanged."""
 
     def __init__(self) -> None:
-        self.user_module_names = {"__main__"}
+        self.has_search = False
         self.objects: dict[Reference, Any] = {}
         self.references: dict[int, Reference] = {}  # By id.
+        self.new_objects: list[Any] = []  # Those without a snapshot.
 
     def add_objects(self, entries: Iterable[tuple[Reference, Any]]) -> None:
         for reference, value in entries:
-            if self.has_identity(type(value)):
+            if has_identity(value):
                 self.objects[reference] = value
                 self.references.setdefault(id(value), reference)
+                self.new_objects.append(value)
+        if self.has_search:  # Until then, a module can hold instances of incomplete classes.
+            new_objects, self.new_objects = self.new_objects, []
+            _native.take_snapshots(new_objects)
 
-    def has_identity(self, kind: Any) -> bool:
-        if issubclass(kind, NAMED_TYPES):
-            return False
-        is_python_class = kind.__dictoffset__ != 0 or hasattr(kind, "__slots__")
-        is_equal_only_to_itself = kind is object or (is_python_class and kind.__hash__ is object.__hash__)
-        return is_equal_only_to_itself or kind.__module__ in self.user_module_names
+    def add_search_objects(self, entries: Iterable[tuple[Reference, Any]]) -> None:
+        self.has_search = True
+        self.add_objects(entries)
 
     def find_object(self, reference: Reference) -> Any:
         """Return None for an object of the search in the caller, which reads an exception or a table."""

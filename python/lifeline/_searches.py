@@ -1,9 +1,13 @@
 """The base classes of searches. docs/python.md introduces them."""
 
 import abc
+import dis
 import inspect
+import types
 from collections.abc import Callable
 from typing import Any, ClassVar, Literal
+
+from ._shells import list_code_objects
 
 
 def count_parameters(method: Callable[..., Any]) -> int:
@@ -11,6 +15,31 @@ def count_parameters(method: Callable[..., Any]) -> int:
     return sum(
         parameter.default is parameter.empty and parameter.kind <= parameter.POSITIONAL_OR_KEYWORD
         for parameter in inspect.signature(method).parameters.values()
+    )
+
+
+def refuse_unused_methods(search: object, base_name: str, names: tuple[str, ...]) -> None:
+    """The runtime does not call these methods of other kinds of searches. The search itself may."""
+    members = [member for owner in type(search).__mro__ for member in vars(owner).values()]
+    codes = [member.__code__ for member in members if isinstance(member, types.FunctionType)]
+    used_names = {name for code in codes for part in list_code_objects(code) for name in part.co_names}
+    for name in names:
+        if callable(getattr(search, name, None)) and name not in used_names:
+            raise TypeError(
+                f"{base_name} does not call the method `{name}`; remove it, or give it another name"
+            )
+
+
+def returns_only_none(function: Any) -> bool:
+    if not isinstance(function, types.FunctionType) or inspect.isgeneratorfunction(function):
+        return False
+    instructions = list(dis.get_instructions(function))
+    return all(
+        instruction.argval is None
+        if instruction.opname == "RETURN_CONST"
+        else (previous.opname, previous.argval, instruction.is_jump_target) == ("LOAD_CONST", None, False)
+        for previous, instruction in zip(instructions, instructions[1:])
+        if instruction.opname in ("RETURN_VALUE", "RETURN_CONST")
     )
 
 
@@ -24,6 +53,10 @@ class PythonSearch(abc.ABC):
     @abc.abstractmethod
     def _get_kind(self) -> str:
         """Return the name of the program in native/module.cpp."""
+
+    @abc.abstractmethod
+    def _check_methods(self) -> None:
+        """Raise TypeError for a method that would have no effect."""
 
 
 class Search(PythonSearch):
@@ -57,13 +90,29 @@ class Search(PythonSearch):
         has_rounds = hasattr(self, "set_up") or hasattr(self, "set_up_next_round") or has_set_up_report
         return "rounds" if has_rounds else "search"
 
+    def _check_methods(self) -> None:
+        if inspect.isgeneratorfunction(self.execute):
+            raise TypeError("`execute` cannot be a generator; pass each child to `context.spawn`")
+        refuse_unused_methods(self, "a Search", ("get_key",))
+
 
 class Tree(PythonSearch):
-    """A tree of states, which must not change once they are made."""
+    """A tree of states. Each child is copied when it is yielded or returned.
+
+    The optional method `make_worker()` runs in each worker before any other, as to configure a library.
+    """
 
     @abc.abstractmethod
     def make_children(self, *arguments: Any, **keywords: Any) -> Any:
         """Yield or return the children of a state, the most promising first. All are made at once."""
+
+    def _check_methods(self) -> None:
+        refuse_unused_methods(self, "a skeleton", ("report", "set_up", "set_up_next_round", "get_priority"))
+        if not hasattr(self, "get_key"):
+            refuse_unused_methods(self, "a skeleton without `get_key`", ("get_cost",))
+        function = getattr(self.make_children, "__func__", None)
+        if returns_only_none(function) and function.__code__.co_names:  # type: ignore[union-attr]
+            raise TypeError("`make_children` has no `yield`, and no `return` with the children")
 
 
 class Enumeration(Tree):

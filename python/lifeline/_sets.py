@@ -35,6 +35,14 @@ class OrderedSet(OrderedSetMixin, set[Any]):
             self.order = tuple(dict.fromkeys([*filter(self.__contains__, self.order), *super().__iter__()]))
         return iter(self.order)
 
+    def pop(self) -> Any:
+        if not self:
+            raise KeyError("pop from an empty set")
+        element = next(iter(self))
+        self.remove(element)
+        self.order = self.order[1:]
+        return element
+
 
 BASE_SET_TYPES: dict[type, Any] = {
     set: set,

@@ -3,73 +3,57 @@
 The result of a complete subtree depends neither on the order of its tasks nor on how they branch.
 """
 
+import collections
+import contextlib
+import enum
 import math
-from collections.abc import Iterable
-from typing import Any
+import sys
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
 
+from . import _native
+from ._changes import ChangeWatch, LocalChangeError
+from ._description import Describer, is_flat
 from ._forking import get_unqueued_time
-from ._references import SCALAR_TYPES
+from ._pickling import definition_names
+from ._references import initial_objects
 from ._summaries import ResultSummarizer, Summary
 from ._tasks import dump_task, load_task
-from ._values import Maximum, Minimum, is_numpy_instance
+from ._values import Maximum, Minimum
 
 SELECTION_DURATION_S = 0.03
 MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result, or few tasks have run.
 MIN_TASK_COUNT = 200
+MAX_PREFIX_TASK_COUNT = 2000
+VERIFIED_TASK_COUNT = 8  # Of each type. So is each later one whose number is a power of 2.
 
 Sample = bytes  # The pickled round, and the root of a subtree.
+Child = tuple[Any, list[Any]]  # A task, and its references to initial objects.
 
 
 class SelectionEnded(BaseException):
     pass
 
 
-class ReusedBufferError(BaseException):
-    pass
-
-
-class BufferTracker:
-    """Finds a list, set or array that one parent passes to two children, and changes in between."""
-
-    def __init__(self) -> None:
-        self.buffers: dict[int, tuple[Any, Any]] = {}  # By id, with a copy of its contents.
-
-    def add_child(self, child: Any) -> None:
-        parts = child if isinstance(child, tuple) else getattr(child, "__dict__", {}).values()
-        for part in (child, *parts):
-            if is_numpy_instance(part, "ndarray"):
-                contents = part.tobytes()
-            elif type(part) in (list, set, bytearray):
-                contents = [element if type(element) in SCALAR_TYPES else id(element) for element in part]
-            else:
-                continue
-            if self.buffers.setdefault(id(part), (part, contents))[1] != contents:
-                raise ReusedBufferError(
-                    f"a task or `make_children` has changed the {type(part).__name__} {repr(part)[:200]} "
-                    "after passing it to one child, and has passed it to another. Both would get its last "
-                    "contents, so pass a copy to each. If that is intended, pass compare_with_caller=False"
-                )
+class Refusal(BaseException):
+    """The user's code does not catch it."""
 
 
 class SampleContext:
     """Shared objects refuse it, and it has no `finish`, since their outcomes depend on the timing."""
 
-    def __init__(self, current_round: Any) -> None:
-        self.round = current_round
+    def __init__(self, current_round: Any, add_child: Callable[[Any, bool], None]) -> None:
+        self.round, self.add_child = current_round, add_child
         self.summarizer = ResultSummarizer()
-        self.children: list[Any] = []
-        self.buffer_tracker = BufferTracker()
-        self.keyed_tasks: list[Any] = []  # They belong to no subtree, since any task may spawn them.
 
     def spawn(self, task: Any, /) -> None:
-        self.buffer_tracker.add_child(task)
-        self.children.append(task)
+        self.add_child(task, False)
 
     def spawn_unique(self, key: Any, task: Any) -> None:
-        self.keyed_tasks.append(task)
+        self.add_child(task, True)
 
     def spawn_if_better(self, key: Any, cost: float, task: Any) -> None:
-        self.keyed_tasks.append(task)
+        self.add_child(task, True)
 
     def add(self, partial_result: Any, /) -> None:
         self.summarizer.add_result(partial_result)
@@ -94,43 +78,63 @@ class SubtreeSolver:
 
     def __init__(self, kind: str, methods: dict[str, Any], current_round: Any) -> None:
         self.kind, self.methods = kind, methods
-        self.context = SampleContext(current_round)
+        self.context = SampleContext(current_round, self.add_child)
+        self.children: list[Child] = []
+        self.keyed_tasks: list[Child] = []  # They belong to no subtree, since any task may spawn them.
         self.is_maximized = kind.startswith("maximize")
+        self.is_reversed = kind in ("search", "rounds") and not methods["preserves_spawn_order"]
         worst_value = 2**63 - 1 if kind.endswith("-int") else math.inf
         self.threshold = -worst_value if self.is_maximized else worst_value
 
+    def make_root(self) -> Any:
+        if self.kind != "rounds":
+            return self.methods["make_root"]()
+        self.context.round = self.methods["set_up"](self.context)
+        return self.methods["make_root"](self.context.round)
+
+    def add_child(self, task: Any, is_keyed: bool) -> None:
+        (self.keyed_tasks if is_keyed else self.children).append(_native.copy_task(task))
+
     def solve_subtree(self, task: Any) -> Any:
         """Return the value of a Fold. The other results are in the context."""
-        if self.kind == "fold":
-            return self.fold_children(task)
-        for child in self.expand_task(task):
-            self.solve_subtree(child)
-        return None
+        children: list[Child] = []
+        self.children = children
+        total = self.methods["get_initial_value"](task) if self.kind == "fold" else None
+        self.expand_task(task)
+        for child in children[::-1] if self.is_reversed else children:
+            value = self.solve_subtree(_native.restore_task(*child))
+            total = self.combine_values(task, total, value) if self.kind == "fold" else None
+        return self.methods["finish_value"](task, total) if self.has_fold_method("finish_value") else total
 
-    def fold_children(self, state: Any) -> Any:
-        combine_values = self.methods.get("combine_values", lambda _, total, value: total + value)
-        total = self.methods["get_initial_value"](state)
-        for child in self.make_children(state):
-            total = combine_values(state, total, self.solve_subtree(child))
-        return self.methods["finish_value"](state, total) if "finish_value" in self.methods else total
+    def has_fold_method(self, name: str) -> bool:
+        return self.kind == "fold" and name in self.methods
 
-    def expand_task(self, task: Any) -> Iterable[Any]:
-        """Add the result of `task`, and return its children."""
+    def combine_values(self, state: Any, total: Any, value: Any) -> Any:
+        has_method = self.has_fold_method("combine_values")
+        return self.methods["combine_values"](state, total, value) if has_method else total + value
+
+    def expand_task(self, task: Any) -> None:
+        """Add the result of `task`, and its children."""
         if self.kind in ("search", "rounds"):
-            self.context.children, self.context.buffer_tracker = [], BufferTracker()
             self.methods["execute"](task, self.context)
-            return self.context.children[:: 1 if self.methods["preserves_spawn_order"] else -1]
+        elif self.kind == "fold" or self.visit_state(task):
+            for child in self.make_children(task):
+                has_key = self.kind != "fold" and "get_key" in self.methods
+                self.add_child(child, has_key and self.methods["get_key"](child) is not None)
+
+    def visit_state(self, state: Any) -> bool:
+        """Return whether its children are needed."""
         if self.kind == "enumeration":
-            self.context.add(self.methods["visit"](task))
+            self.context.add(self.methods["visit"](state))
         elif self.kind == "decision":
-            if self.methods["is_solution"](task):
+            if self.methods["is_solution"](state):
                 self.context.add({"has_solution": Maximum(1)})
-                return ()
-        elif self.is_pruned(task):
-            return ()
-        elif (value := self.methods["get_value"](task)) is not None:
+                return False
+        elif self.is_pruned(state):
+            return False
+        elif (value := self.methods["get_value"](state)) is not None:
             self.add_solution(value)
-        return self.remove_keyed_states(self.make_children(task))
+        return True
 
     def is_pruned(self, state: Any) -> bool:
         bound = self.methods["get_bound"](state)
@@ -140,39 +144,71 @@ class SubtreeSolver:
         self.context.add({"optimum": (Maximum if self.is_maximized else Minimum)(value)})
         self.threshold = (max if self.is_maximized else min)(self.threshold, value)
 
-    def make_children(self, state: Any) -> list[Any]:
+    def make_children(self, state: Any) -> Iterable[Any]:
         arguments = (state, self.threshold) if self.methods["takes_threshold"] else (state,)
-        children = self.methods["make_children"](*arguments)
-        self.context.children, self.context.buffer_tracker = [], BufferTracker()
-        for child in () if children is None else children:
-            self.context.spawn(child)
-        return self.context.children
+        children: Iterable[Any] | None = self.methods["make_children"](*arguments)
+        return () if children is None else children
 
-    def remove_keyed_states(self, states: list[Any]) -> list[Any]:
-        get_key = self.methods.get("get_key", lambda _: None)
-        children: list[Any] = []
-        for state in states:
-            (children if get_key(state) is None else self.context.keyed_tasks).append(state)
-        return children
+
+class TaskDescriber(Describer):
+    def describe_leaf(self, value: Any) -> bytes | None:
+        is_reference = id(value) in initial_objects.references and not _native.list_changed_objects([value])
+        return (
+            b"#%d" % id(value)
+            if is_reference or id(value) in definition_names
+            else super().describe_leaf(value)
+        )
+
+
+def verify_transfer(task: Any) -> None:
+    description, moved_description = (
+        TaskDescriber().describe_value(value, "task") for value in (task, load_task(dump_task(task)))
+    )
+    if path := description.find_difference(moved_description.texts, is_exact_only=True):
+        raise Refusal(
+            f"a copy of the task {repr(task)[:200]} differs from it in `{path}`. Tasks are copied as by "
+            "`pickle`, so correct `__reduce__`, `__getstate__` or `__setstate__` of that class. If the "
+            "difference is harmless, pass compare_with_caller=False"
+        )
+
+
+class Selection(NamedTuple):
+    samples: list[Sample]
+    task_count: int
+    duration_s: float
+    has_mutable_tasks: bool
+    has_changed_objects: bool
 
 
 class SubtreeSelector(SubtreeSolver):
     """Collects the largest subtrees that a depth-first search completes in a short time."""
 
-    def __init__(self, kind: str, methods: dict[str, Any], current_round: Any) -> None:
-        super().__init__(kind, methods, current_round)
+    def __init__(self, kind: str, methods: dict[str, Any]) -> None:
+        super().__init__(kind, methods, None)
         self.samples: list[Sample] = []
         self.failure_count = self.task_count = 0
+        self.task_counts: collections.Counter[Any] = collections.Counter()  # By the types of the parts.
+        self.has_mutable_tasks = False
         self.start_time = get_unqueued_time()
+
+    def add_child(self, task: Any, is_keyed: bool) -> None:
+        super().add_child(task, is_keyed)
+        if not is_flat([task]):
+            task_copy, references = (self.keyed_tasks if is_keyed else self.children)[-1]
+            self.has_mutable_tasks |= task_copy is not task or bool(references)
+            parts = task if isinstance(task, tuple) else getattr(task, "__dict__", {}).values()
+            self.task_counts[key := (type(task), frozenset(map(type, parts)))] += 1
+            if self.task_counts[key] <= VERIFIED_TASK_COUNT or self.task_counts[key].bit_count() == 1:
+                verify_transfer(task)
 
     def solve_subtree(self, task: Any) -> Any:
         summarizer = self.context.summarizer
         has_result = self.samples and (self.kind == "fold" or summarizer.sums or summarizer.ranked_values)
-        self.task_count += 1
-        is_sufficient = has_result and self.task_count > MIN_TASK_COUNT
+        is_sufficient = has_result and self.task_count >= MIN_TASK_COUNT
         duration_s = SELECTION_DURATION_S if is_sufficient else MAX_SELECTION_DURATION_S
         if get_unqueued_time() - self.start_time > duration_s:
             raise SelectionEnded
+        self.task_count += 1
         sample = dump_task((self.context.round, task))
         sample_count, failure_count = len(self.samples), self.failure_count
         try:
@@ -189,19 +225,31 @@ class SubtreeSelector(SubtreeSolver):
         self.context.add(Minimum(value))
 
 
-def select_samples(kind: str, methods: dict[str, Any]) -> list[Sample] | ReusedBufferError:
-    rounds = [methods["set_up"](SampleContext(None))] if kind == "rounds" else []
-    root = methods["make_root"](*rounds)
-    selector = SubtreeSelector(kind, methods, rounds[0] if rounds else None)
-    selector.context.keyed_tasks.append(root)
+def select_samples(
+    kind: str, methods: dict[str, Any], make_watch: Callable[[], ChangeWatch]
+) -> Selection | str:
+    """Return the text of a refusal if the search needs one."""
+    selector = SubtreeSelector(kind, methods)
     try:
-        while selector.context.keyed_tasks:
-            selector.solve_subtree(selector.context.keyed_tasks.pop())
-    except SelectionEnded:
-        pass
-    except ReusedBufferError as error:
-        return error
-    return selector.samples
+        selector.add_child(selector.make_root(), True)
+        watch, selector.start_time = make_watch(), get_unqueued_time()
+        with contextlib.suppress(SelectionEnded):
+            while selector.keyed_tasks:
+                selector.solve_subtree(_native.restore_task(*selector.keyed_tasks.pop()))
+    except (Refusal, LocalChangeError) as error:
+        return str(error)
+    duration_s = get_unqueued_time() - selector.start_time
+    if change := next(watch.list_changes(), None):
+        return (
+            f"the tasks change `{change.name}`, which `report` or the caller reads afterwards. Each worker "
+            "has its own copy of the search and of the global variables, so that change would be lost. "
+            "Collect results with `context.add`, or return them from `visit`. If no result depends on it, "
+            "pass compare_with_caller=False"
+        )
+    has_changed_objects = bool(_native.list_changed_objects(list(initial_objects.objects.values())))
+    return Selection(
+        selector.samples, selector.task_count, duration_s, selector.has_mutable_tasks, has_changed_objects
+    )
 
 
 def describe_sample(sample: Sample) -> str:
@@ -216,3 +264,47 @@ def solve_samples(kind: str, methods: dict[str, Any], samples: list[Sample]) -> 
         solver.context.add(solver.solve_subtree(task))
         summaries.append(solver.context.summarizer.finish_summary())
     return summaries
+
+
+class Passing(enum.Enum):
+    """How a child gets its task."""
+
+    COPIED = enum.auto()  # As on a node.
+    SHARED = enum.auto()  # It gets the parent's object, after the parent has ended.
+    RECURSIVE = enum.auto()  # It gets the parent's object, and runs at once.
+
+
+class PrefixSolver(SubtreeSolver):
+    """Runs the first `task_count` tasks in the order of the plain recursion."""
+
+    def __init__(self, kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> None:
+        super().__init__(kind, methods, None)
+        self.passing, self.remaining_count = passing, min(task_count, MAX_PREFIX_TASK_COUNT)
+
+    def add_child(self, task: Any, is_keyed: bool) -> None:
+        if self.passing is Passing.RECURSIVE:
+            self.solve_subtree(task)
+        else:
+            self.children.append(_native.copy_task(task) if self.passing is Passing.COPIED else (task, []))
+
+    def solve_subtree(self, task: Any) -> None:
+        if self.remaining_count > 0:
+            self.remaining_count -= 1
+            children: list[Child] = []
+            self.children = children
+            if self.kind == "fold":
+                self.context.add(self.methods["get_initial_value"](task))
+            self.expand_task(task)
+            for child in children:
+                self.solve_subtree(_native.restore_task(*child))
+
+    def add_solution(self, value: Any) -> None:
+        """Keep the threshold, which `make_children` would get at other times."""
+        self.context.add({"values": {value: 1}})
+
+
+def solve_prefix(kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> list[Summary]:
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), 10 * MAX_PREFIX_TASK_COUNT))
+    solver = PrefixSolver(kind, methods, passing, task_count)
+    solver.solve_subtree(solver.make_root())
+    return [solver.context.summarizer.finish_summary()]

@@ -1,197 +1,152 @@
 """Pickles tasks and stored values, in which an initial object keeps its identity (journal/module-state.md).
 
-Such an object travels as its reference and its state. The receiver uses its own object if that has this
-state. Otherwise it uses a copy, since its own may be scratch space, and the state may be the task's.
+native/task_copy.cpp has replaced each changed initial object by a copy, so the remaining ones are references.
 """
 
 import contextlib
-import contextvars
-import copy
-import functools
 import io
 import pickle
-import weakref
+import types
 from typing import Any
 
-from ._pickling import definitions, get_pickler_class
-from ._references import SCALAR_TYPES, Reference, initial_objects
+from . import _native
+from ._copying import equal_copies, get_original
+from ._format_1 import load_task_of_format_1
+from ._pickling import Pickler, definition_names, find_definition
+from ._reduction import call_without_depth_limit, get_type_traits, is_exact_array, reduce_object
+from ._references import SEARCH_ROOT, Reference, initial_objects
 from ._sets import BASE_SET_TYPES, SetProxies
 
-# During load_task(): the objects whose state differs from that in the pickle.
-copied_references = contextvars.ContextVar[set[Reference]]("copied_references")
-originals: dict[int, Any] = {}  # By the id of a copy.
-retained_copies: list[Any] = []  # Those without weak references, whose ids must stay unique.
+# The first byte of an encoding. A plain pickle is of format 1.
+TASK_TAG = b"T"
+# The pair of such a pickle, and of one without references to the search, which a client does not have.
+STORED_VALUE_TAG = b"V"
+
+loaded_objects: list[Any] = []  # The initial objects of the pickle that is being loaded.
 
 
-def get_original(value: Any) -> Any:
-    return originals.get(id(value), value)
+def get_initial_object(reference: Reference) -> Any:
+    loaded_objects.append(initial_objects.find_object(reference))
+    return loaded_objects[-1]
 
 
-def compare_originals(left: Any, right: Any) -> Any:
-    return True if get_original(left) is get_original(right) else NotImplemented
-
-
-def hash_original(value: Any) -> int:
-    return object.__hash__(get_original(value))
-
-
-def make_equal_copy(original: Any) -> Any:
-    """Return an empty instance that equals `original`, so that it finds the same entries of a dict."""
-    kind: Any = type(original)
-    if kind.__hash__ is not hash_original:
-        type.__setattr__(kind, "__eq__", compare_originals)
-        type.__setattr__(kind, "__hash__", hash_original)
-    value = object.__new__(kind)
-    originals[id(value)] = original
-    if kind.__weakrefoffset__ != 0:
-        weakref.finalize(value, originals.pop, id(value))
-    else:
-        retained_copies.append(value)
+def make_equal_copy(reference: Reference, function: Any, arguments: tuple[Any, ...]) -> Any:
+    value, original = function(*arguments), initial_objects.find_object(reference)
+    if type(value) is type(original) and value is not original:
+        equal_copies.add_copy(value, original)
     return value
 
 
-def has_plain_identity(kind: Any) -> bool:
-    """Whether an instance is equal only to itself, and the default pickle protocol restores it."""
-    names = ("__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__")
-    return all(
-        getattr(kind, name) in (getattr(object, name), compare_originals, hash_original) for name in names
-    )
+def make_array(contents: bytes, dtype: str, shape: tuple[int, ...], order: str) -> Any:
+    import numpy
+
+    return numpy.frombuffer(contents, dtype).reshape(shape, order=order).copy(order)  # type: ignore
 
 
-@functools.cache
-def get_task_pickler_classes() -> tuple[Any, Any]:
-    class TaskPickler(get_pickler_class()):  # type: ignore[misc]
-        def __init__(self, file: Any) -> None:
-            super().__init__(file, definitions)
-            self.copied_ids: set[int] = set()
-
-        def reducer_override(self, value: Any) -> Any:
-            reference = initial_objects.references.get(id(get_original(value)))
-            if reference is None or id(value) in self.copied_ids:  # The second is a cycle.
-                return super().reducer_override(value)
-            if has_plain_identity(type(value)):
-                state = [reference, value.__getstate__()]
-                return find_object, (reference, type(value)), state, None, None, restore_state
-            self.copied_ids.add(id(value))
-            value_copy = copy.copy(value)
-            return NotImplemented if value_copy is value else (select_object, (reference, value_copy))
-
-    class SetOrderPickler(TaskPickler):
-        def __init__(self, file: Any) -> None:
-            super().__init__(file)
-            self.set_proxies = SetProxies()
-
-        def persistent_id(self, value: Any) -> Any:
-            return self.set_proxies.find_proxy(value)
-
-    return TaskPickler, SetOrderPickler
+def reduce_array(array: Any) -> tuple[Any, ...]:
+    """NumPy's own reduction depends on which arrays share their dtype object."""
+    order = "F" if array.flags.f_contiguous and not array.flags.c_contiguous else "C"
+    return make_array, (array.tobytes(order), array.dtype.str, array.shape, order)
 
 
-def dump_task(task: object) -> bytes:
-    """The hook for sets is called for each number too, so only a task with a set gets it."""
-    for pickler_class in get_task_pickler_classes():
-        file = io.BytesIO()
-        pickler = pickler_class(file)
-        pickler.dump(task)
-        if not any(type(part) in BASE_SET_TYPES for _, part in pickler.memo.copy().values()):
-            break
-    return file.getvalue()
+class TaskPickler(Pickler):
+    def __init__(self, file: Any, refers_to_search: bool) -> None:
+        super().__init__(file)
+        self.refers_to_search, self.has_search_reference = refers_to_search, False
+        self.set_proxies = SetProxies()
+
+    def find_reference(self, value: Any) -> Reference | None:
+        reference = initial_objects.references.get(id(value))
+        if reference is None or reference[0] != SEARCH_ROOT:
+            return reference
+        self.has_search_reference = True
+        return reference if self.refers_to_search else None
+
+    def is_linked(self, module: types.ModuleType) -> bool:
+        return True
+
+    def reducer_override(self, value: Any) -> Any:
+        if entry := definition_names.get(id(value)):
+            return find_definition, entry[0]
+        if reference := self.find_reference(value):
+            return get_initial_object, (reference,)
+        return super().reducer_override(value)
+
+    def is_sent_by_value(self, value: Any) -> bool:
+        return id(type(value)) not in definition_names and super().is_sent_by_value(value)
+
+    def reduce_instance(self, value: Any) -> Any:
+        if is_exact_array(value) and value.dtype.kind in "biufc" and value.flags.writeable:
+            return reduce_array(value)
+        is_initial = id(value) in initial_objects.references
+        reduction = reduce_object(value, 5, get_type_traits(type(value)).cached_names if is_initial else ())
+        reference = self.find_reference(get_original(value))
+        if reference is None or isinstance(reduction, str):
+            return reduction
+        return make_equal_copy, (reference, *reduction[:2]), *reduction[2:]
+
+
+class ContainerPickler(TaskPickler):
+    """`persistent_id` alone sees built-in containers. It is slow, since it sees each number too."""
+
+    def persistent_id(self, value: Any) -> Any:
+        if type(value) in (list, dict, bytearray, *BASE_SET_TYPES):
+            return self.find_reference(value) or self.set_proxies.find_proxy(value)
+        return None
 
 
 class TaskUnpickler(pickle.Unpickler):
-    def persistent_load(self, ordered_set: Any) -> Any:
-        return ordered_set
+    def persistent_load(self, value: Any) -> Any:
+        return value if type(value) in BASE_SET_TYPES else get_initial_object(value)
+
+
+def dump_value(value: object, refers_to_search: bool, has_references: bool) -> tuple[bytes, TaskPickler]:
+    def dump_with(pickler_class: type[TaskPickler]) -> tuple[bytes, TaskPickler]:
+        file = io.BytesIO()
+        pickler = pickler_class(file, refers_to_search)
+        pickler.dump(value)
+        return file.getvalue(), pickler
+
+    if not has_references:
+        data, pickler = call_without_depth_limit(lambda: dump_with(TaskPickler))
+        if not any(type(part) in BASE_SET_TYPES for _, part in pickler.memo.copy().values()):
+            return data, pickler
+    data, pickler = call_without_depth_limit(lambda: dump_with(ContainerPickler))
+    return data, pickler
+
+
+def encode_copy(value: object, has_references: bool, is_stored: bool) -> bytes:
+    """`value` is a copy from native/task_copy.cpp."""
+    data, pickler = dump_value(value, True, has_references)
+    if is_stored and pickler.has_search_reference:
+        with contextlib.suppress(Exception):  # Then only the nodes can read the value.
+            return STORED_VALUE_TAG + pickle.dumps((data, dump_value(value, False, True)[0]))
+    return TASK_TAG + data
+
+
+def decode_with_references(encoding: bytes) -> tuple[Any, list[Any]]:
+    """Return the value, and the initial objects in it. They stand for their initial states."""
+    tag, data = encoding[:1], encoding[1:]
+    if tag == STORED_VALUE_TAG:
+        data = pickle.loads(data)[0 if initial_objects.has_search else 1]
+    elif tag != TASK_TAG:
+        return _native.copy_task(load_task_of_format_1(encoding))
+    object_count = len(loaded_objects)
+    try:
+        return TaskUnpickler(io.BytesIO(data)).load(), loaded_objects[object_count:]
+    finally:
+        del loaded_objects[object_count:]
+
+
+def dump_task(task: object) -> bytes:
+    task_copy, references = _native.copy_task(task)
+    return encode_copy(task_copy, bool(references), False)
+
+
+def dump_exception(exception: BaseException) -> bytes:
+    """The caller loads it with load_task()."""
+    return TASK_TAG + dump_value(exception, False, True)[0]
 
 
 def load_task(encoding: bytes) -> Any:
-    """An object that holds a copy differs too, which the next pass finds."""
-    references: set[Reference] = set()
-    copied_references.set(references)
-    while True:
-        reference_count = len(references)
-        task = TaskUnpickler(io.BytesIO(encoding)).load()
-        if len(references) == reference_count:
-            return task
-
-
-@functools.cache
-def get_describer_classes() -> tuple[Any, Any]:
-    """Their pickles have the identity of each initial object. Only those of the slower one are canonical."""
-
-    class Describer(get_pickler_class()):  # type: ignore[misc]
-        def reducer_override(self, value: Any) -> Any:
-            if id(value) in initial_objects.references:
-                return int, (id(value),)
-            return super().reducer_override(value)
-
-    class CanonicalDescriber(Describer):
-        def __init__(self, *arguments: Any) -> None:
-            super().__init__(*arguments)
-            self.set_proxies = SetProxies()
-
-        def persistent_id(self, value: Any) -> Any:
-            is_text = type(value) is str  # Equal strings may or may not be one object.
-            return value.encode(errors="surrogatepass") if is_text else self.set_proxies.find_proxy(value)
-
-    return Describer, CanonicalDescriber
-
-
-def describe_value(describer_class: Any, value: Any) -> bytes:
-    file = io.BytesIO()
-    describer_class(file, definitions).dump(value)
-    return file.getvalue()
-
-
-def is_equivalent(own_value: Any, value: Any) -> bool:
-    own_kind, kind = (BASE_SET_TYPES.get(type(part), type(part)) for part in (own_value, value))
-    if own_value is value or own_kind is not kind:
-        return own_value is value
-    if type(value) in SCALAR_TYPES:
-        is_inexact = isinstance(value, float | complex)  # It has NaN and two zeros.
-        return repr(own_value) == repr(value) if is_inexact else bool(own_value == value)
-    if type(value) in (list, dict) and len(own_value) != len(value):
-        return False
-    with contextlib.suppress(Exception):  # It cannot be pickled, unlike `value`.
-        return any(
-            describe_value(describer, own_value) == describe_value(describer, value)
-            for describer in get_describer_classes()
-        )
-    return False
-
-
-def select_object(reference: Reference, value: Any) -> Any:
-    """Return the initial object if it has the state of `value`, and otherwise `value`."""
-    own_value = initial_objects.find_object(reference)
-    return own_value if is_equivalent(copy.copy(own_value), value) else value
-
-
-def find_object(reference: Reference, kind: type) -> Any:
-    own_value = initial_objects.find_object(reference)
-    if type(own_value) is not kind:
-        return object.__new__(kind)
-    return make_equal_copy(own_value) if reference in copied_references.get() else own_value
-
-
-def list_state_fields(value: Any, state: Any) -> dict[str, Any]:
-    if hasattr(type(value), "__setstate__"):
-        return {"state": state}
-    variables, slots = state if isinstance(state, tuple) else (state, None)
-    return {**(variables or {}), **(slots or {})}
-
-
-def restore_state(value: Any, reference_and_state: list[Any]) -> None:
-    """Give a copy its state, as pickle does. Only compare that of an initial object."""
-    reference, state = reference_and_state
-    fields = list_state_fields(value, state)
-    if value is initial_objects.find_object(reference):
-        own_fields = list_state_fields(value, value.__getstate__())
-        is_equal = fields.keys() == own_fields.keys()
-        if not is_equal or not all(is_equivalent(own_fields[name], fields[name]) for name in fields):
-            copied_references.get().add(reference)
-    elif not hasattr(type(value), "__setstate__"):
-        variables, slots = state if isinstance(state, tuple) else (state, None)
-        getattr(value, "__dict__", {}).update(variables or {})
-        for name, field in (slots or {}).items():
-            object.__setattr__(value, name, field)
-    elif state is not None:
-        value.__setstate__(state)
+    return _native.restore_task(*decode_with_references(encoding))

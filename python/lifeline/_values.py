@@ -10,6 +10,7 @@ import types
 from typing import Any
 
 from ._pickling import find_definition, get_definition_name
+from ._result_classes import find_result_class
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
 ORDERED_FORM = 1
@@ -143,7 +144,7 @@ def freeze_key(key: Any) -> Any:
 
 
 def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
-    instance = object.__new__(find_definition(*identity[:2]))
+    instance = object.__new__(find_result_class(*identity[:2]))
     fields = sorted(dataclasses.fields(instance), key=lambda field: not field.compare)
     for field, value in zip(fields, identity[2:] + other_values, strict=True):
         object.__setattr__(instance, field.name, freeze_key(value) if instance.__hash__ else value)
@@ -151,7 +152,7 @@ def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
 
 
 def restore_subclass(value: Any, module_name: str, class_name: str) -> Any:
-    subclass = find_definition(module_name, class_name)
+    subclass = find_result_class(module_name, class_name)
     return subclass._make(value) if isinstance(value, tuple) else subclass(value)
 
 
@@ -185,7 +186,7 @@ RESTORERS: dict[str, Any] = {
     "complex": lambda parts: complex(*parts),
     "dataclass": restore_dataclass,
     "dict": lambda *entries: {freeze_key(key): value for key, value in entries},
-    "enum": lambda identity: find_definition(*identity[:2])(identity[2]),
+    "enum": lambda identity: find_result_class(*identity[:2])(identity[2]),
     "float": float,
     "fraction": lambda terms: find_definition("fractions", "Fraction")(*terms),
     "int": lambda digits: int(digits, 16),

@@ -5,6 +5,7 @@ module, and then replaces each variable whose digest differs from the caller's, 
 """
 
 import contextlib
+import enum
 import functools
 import importlib
 import sys
@@ -13,15 +14,15 @@ from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from ._errors import InputError
-from ._module_pickling import VariableCodec, get_namespace, index_library_objects, load_value
+from ._module_pickling import VariableCodec, index_library_objects, load_value
+from ._reduction import get_namespace, set_attributes
 from ._references import ObjectIndex, index_module_objects, index_objects, initial_objects
+from ._shells import IMPLICIT_MEMBERS, assign_class_member, list_member_attributes, list_registered_classes
 
-INSTALLATION_DIRECTORIES = {"site-packages", "dist-packages"}
-# The interpreter makes or caches these members of a class.
-IMPLICIT_MEMBERS = {"__module__", "__annotations__", "__slotnames__", "__abstractmethods__", "_abc_impl"}
 IMPLICIT_VARIABLES = {
     *vars(types.ModuleType("")),
     *("__annotations__", "__builtins__", "__cached__", "__file__", "__path__", "__warningregistry__"),
+    *("__annotate__", "__conditional_annotations__"),
 }
 SLOT_TYPES = (types.MemberDescriptorType, types.GetSetDescriptorType)
 
@@ -43,10 +44,6 @@ class ModuleState(NamedTuple):
     process_state: list[str]
 
 
-def is_own_module(path: str) -> bool:
-    return path.endswith(".py") and INSTALLATION_DIRECTORIES.isdisjoint(path.split("/"))
-
-
 def is_process_state(name: str, process_state: Iterable[str]) -> bool:
     return any(f"{name}.".startswith(f"{prefix}.") for prefix in process_state)
 
@@ -60,10 +57,15 @@ def make_refusal(name: str, cause: str) -> InputError:
 
 def list_members(owner: Any, path: Path) -> Iterator[tuple[Path, Any]]:
     is_class = len(path) > 1
-    members = {**vars(owner), "__bases__": owner.__bases__} if is_class else get_namespace(owner)
+    members = {**vars(owner), "__bases__": owner.__bases__} if is_class else dict(get_namespace(owner))
+    if is_class and (registered_classes := list_registered_classes(owner)):
+        yield (*path, "_abc_impl"), registered_classes
+    for name, member in owner._member_map_.items() if isinstance(owner, enum.EnumType) else ():
+        if member._name_ == name:
+            yield from (((*path, name, key), value) for key, value in list_member_attributes(member).items())
     for name, value in members.items():
         if is_class:
-            is_implicit = name in IMPLICIT_MEMBERS or type(value) in SLOT_TYPES
+            is_implicit = name in (*IMPLICIT_MEMBERS, "__abstractmethods__") or type(value) in SLOT_TYPES
         else:
             is_submodule = value is not None and value is sys.modules.get(f"{path[0]}.{name}")
             is_implicit = is_submodule or name in IMPLICIT_VARIABLES
@@ -107,8 +109,10 @@ def group_variables(shared_ids: dict[Path, set[int]]) -> list[list[Path]]:
     return groups
 
 
-def capture_module_state(module_names: Collection[str], process_state: list[str]) -> ModuleState:
-    codec = VariableCodec(module_names)
+def capture_module_state(
+    module_names: Collection[str], process_state: list[str], codec_class: type[VariableCodec] = VariableCodec
+) -> ModuleState:
+    codec = codec_class(module_names)
     values = collect_all_variables(module_names, process_state)
     variables, shared_ids = {}, {}
     for path, value in values.items():
@@ -164,9 +168,8 @@ def find_owner(path: Path) -> Any:
 class ModuleSynchronizer:
     """Applies a ModuleState to the modules of a node, as they are imported."""
 
-    def __init__(self, state: ModuleState) -> None:
-        self.state = state
-        initial_objects.user_module_names.update(state.variables)
+    def __init__(self, state: ModuleState, codec_class: type[VariableCodec]) -> None:
+        self.state, self.codec_class = state, codec_class
         self.imported_names: list[str] = []  # Their code has run.
         self.new_names: list[str] = []  # Those that are not synchronized. Loading a group can add more.
         self.loaded_groups: dict[int, dict[Path, Any]] = {}
@@ -178,7 +181,7 @@ class ModuleSynchronizer:
     def describe_variables(self, module_names: Collection[str]) -> dict[Path, Variable]:
         if not module_names:
             return {}
-        codec = VariableCodec(self.state.variables)
+        codec = self.codec_class(self.state.variables)
         variables = {}
         for path, value in collect_all_variables(module_names, self.state.process_state).items():
             variables[path] = Variable("")
@@ -211,7 +214,8 @@ class ModuleSynchronizer:
             own_variables = self.describe_variables(names)
             variables = {path: item for name in names for path, item in self.state.variables[name].items()}
             for path in sorted(own_variables.keys() - variables.keys(), key=len, reverse=True):
-                if len(path) == 2 or (*path[:-1], "__bases__") in variables:
+                has_owner = any((*path[:-1], name) in variables for name in ("__bases__", "_name_"))
+                if (len(path) == 2 or has_owner) and path[-1] != "_abc_impl":
                     delattr(find_owner(path), path[-1])
             for path, variable in variables.items():
                 if not variable.defect and variable.group_index in self.loaded_groups:
@@ -233,7 +237,10 @@ class ModuleSynchronizer:
 
     def assign_variable(self, path: Path, value: Any) -> None:
         try:
-            # An Enum refuses an assignment to a member, even of the same value.
-            (setattr if len(path) == 2 else type.__setattr__)(find_owner(path), path[-1], value)
+            owner = find_owner(path)
+            if isinstance(owner, type):
+                assign_class_member(owner, path[-1], value)
+            else:
+                set_attributes(owner, [(path[-1], value)])
         except (AttributeError, TypeError) as error:
             raise make_refusal(".".join(path), f"it cannot be assigned ({error})") from error

@@ -8,10 +8,11 @@ namespace {
 class DeferredObject {
  public:
   DeferredObject() = default;
-  explicit DeferredObject(py::object object) : value_{std::move(object)} {}
+  explicit DeferredObject(py::object object) : value_{{std::move(object), {}}} {}
+  explicit DeferredObject(PythonValue state) : value_(std::move(state)) {}
 
   [[nodiscard]] py::object get_object() const {
-    return encoding_.empty() ? value_.object : detail::decode<PythonValue>(encoding_).object;
+    return encoding_.empty() ? value_.get_object() : detail::decode<PythonValue>(encoding_).get_object();
   }
 
   void encode(Encoder& encoder) const { encoder.write(value_.object ? detail::encode(value_) : encoding_); }
@@ -62,8 +63,7 @@ struct FoldTree : Tree<KeyKind> {
   static bool make_next_child(State& parent, State& child) { return Base::take_child(parent, child); }
 
   static FoldOperation get_operation(const State& state) {
-    return {methods.combine_values || methods.finish_value ? DeferredObject(state.value.object)
-                                                           : DeferredObject()};
+    return {methods.combine_values || methods.finish_value ? DeferredObject(state.value) : DeferredObject()};
   }
 
   static Value get_initial_value(const State& state) {

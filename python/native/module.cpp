@@ -77,4 +77,5 @@ PYBIND11_MODULE(_native, module) {
              [](py::handle value) { return convert_to_value(value, Form::ordered).report(); });
   define_context(module);
   define_objects(module);
+  define_task_copies(module);
 }

@@ -19,13 +19,13 @@ using ValueConstant = GlobalRef<Constant<StoredValue>>;
 constexpr char owner_marker = 2;
 
 StoredValue store_value(const py::object& object) {
-  return detail::encode(PythonValue{object});
+  return encode_stored_value(object);
 }
 
 py::object load_value(const StoredValue& value) {
   return value.starts_with(owner_marker)
              ? convert_to_object(detail::decode<Value>(detail::BytesView(value).substr(1)))
-             : detail::decode<PythonValue>(value).object;
+             : detail::decode<PythonValue>(value).get_object();
 }
 
 py::object load_value(const std::optional<StoredValue>& value) {

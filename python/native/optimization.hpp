@@ -20,7 +20,7 @@ struct OptimizationTree : Tree<KeyKind, Number> {
       return Base::take_child(parent, child);
     }
     return Base::take_child(parent, child, [&] {
-      return call_function(methods.make_children, parent.value.object, py::cast(threshold));
+      return call_function(methods.make_children, parent.value.get_object(), py::cast(threshold));
     });
   }
 

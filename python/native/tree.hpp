@@ -35,7 +35,7 @@ struct Tree {
   using LifelineAdapter = void;  ///< Its optional members have constraints.
 
   static State make_root() {
-    return {{run_user_code([] { return call_function(methods.make_root); })}};
+    return {{run_user_code([] { return copy_task(call_function(methods.make_root)); })}};
   }
 
   static std::optional<std::string> get_key(const State& state)
@@ -61,7 +61,7 @@ struct Tree {
 
   /// Returns `convert(method(state))`.
   static auto call_method(py::handle method, const State& state, const auto& convert) {
-    return run_user_code([&] { return convert(call_function(method, state.value.object)); });
+    return run_user_code([&] { return convert(call_function(method, state.value.get_object())); });
   }
 
   /// Implements `make_next_child`. `make_children()` returns an iterable or None.
@@ -83,14 +83,14 @@ struct Tree {
 
   static bool take_child(State& parent, State& child) {
     return take_child(parent, child,
-                      [&] { return call_function(methods.make_children, parent.value.object); });
+                      [&] { return call_function(methods.make_children, parent.value.get_object()); });
   }
 
  private:
   static void append_children(py::handle iterable, std::vector<PythonValue>& children) {
     if (!iterable.is_none()) {
       for (const py::handle child : iterable) {
-        children.push_back({py::reinterpret_borrow<py::object>(child)});
+        children.push_back({copy_task(child)});
       }
     }
     std::ranges::reverse(children);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "lifeline/objects/future.hpp"
+#include "object_parts.hpp"
 #include "python_context.hpp"
 
 namespace lifeline::python {
@@ -25,8 +26,21 @@ bool is_plain(PyObject* object, int depth = 0) {
                std::span(PySequence_Fast_ITEMS(object), PyTuple_GET_SIZE(object)),
                [depth](PyObject* element) { return is_plain(element, depth + 1); });
   }
-  return PyLong_CheckExact(object) || PyFloat_CheckExact(object) || PyUnicode_CheckExact(object) ||
-         PyBytes_CheckExact(object) || PyBool_Check(object) || object == Py_None;
+  return is_scalar(object);
+}
+
+void encode_value(const TaskCopy& value, bool is_stored, Encoder& encoder) {
+  run_user_code([&] {
+    static const py::handle encode_copy = import_attribute("lifeline._tasks", "encode_copy");
+    PyObject* const object = value.object ? value.object.ptr() : Py_None;
+    const bool is_marshaled = is_plain(object);
+    const TaskCopy copy = is_marshaled ? TaskCopy() : make_canonical_copy(value);
+    const py::bytes bytes =
+        is_marshaled ? take_reference(PyMarshal_WriteObjectToString(object, marshal_version))
+                     : call_function(encode_copy, copy.object, py::bool_(static_cast<bool>(copy.references)),
+                                     py::bool_(is_stored));
+    encoder.write(std::pair(is_marshaled, std::string_view(bytes)));
+  });
 }
 
 /// Whether Python code has called the library, in a task, in set-up code or in a client.
@@ -62,25 +76,28 @@ void check_task_error() {
 }
 
 void PythonValue::encode(Encoder& encoder) const {
-  run_user_code([&] {
-    static const py::handle dump_task = import_attribute("lifeline._tasks", "dump_task");
-    const py::handle value = object ? py::handle(object) : py::handle(Py_None);
-    const bool is_marshaled = is_plain(value.ptr());
-    const py::bytes bytes = is_marshaled
-                                ? take_reference(PyMarshal_WriteObjectToString(value.ptr(), marshal_version))
-                                : call_function(dump_task, value);
-    encoder.write(std::pair(is_marshaled, std::string_view(bytes)));
-  });
+  encode_value(*this, false, encoder);
 }
 
 void PythonValue::decode(Decoder& decoder) {
   const auto is_marshaled = decoder.read<bool>();
   const auto bytes = decoder.read<detail::BytesView>();
-  object = run_user_code([&] {
-    static const py::handle load_task = import_attribute("lifeline._tasks", "load_task");
-    return is_marshaled ? take_reference(PyMarshal_ReadObjectFromString(bytes.data(), std::ssize(bytes)))
-                        : call_function(load_task, py::bytes(bytes));
+  run_user_code([&] {
+    if (is_marshaled) {
+      *this = {{take_reference(PyMarshal_ReadObjectFromString(bytes.data(), std::ssize(bytes))), {}}};
+      return;
+    }
+    static const py::handle decode_task = import_attribute("lifeline._tasks", "decode_with_references");
+    const py::tuple pair = call_function(decode_task, py::bytes(bytes));
+    *this = {{pair[0], py::len(pair[1]) != 0 ? py::object(pair[1]) : py::object()}};
   });
+}
+
+std::string encode_stored_value(py::handle object) {
+  detail::Bytes bytes;
+  Encoder encoder(bytes);
+  encode_value({py::reinterpret_borrow<py::object>(object), {}}, true, encoder);
+  return bytes;
 }
 
 std::string PythonValue::report() const {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "conversion.hpp"
+#include "task_copy.hpp"
 
 namespace lifeline::python {
 
@@ -37,8 +37,9 @@ py::object call_function(py::handle function, const Arguments&... arguments) {
 }
 
 /// A task, a state or a round. It is pickled only when it leaves its worker.
-struct PythonValue {
-  py::object object;
+struct PythonValue : TaskCopy {
+  /// Returns the argument for a method. Call it within run_user_code().
+  [[nodiscard]] py::object get_object() const { return references ? restore_task(*this) : object; }
 
   void encode(Encoder& encoder) const;
   void decode(Decoder& decoder);
@@ -46,6 +47,9 @@ struct PythonValue {
   /// Returns its `repr`, for the description of a failed task.
   [[nodiscard]] std::string report() const;
 };
+
+/// Returns an encoding of a PythonValue that a client can decode too, although it does not have the search.
+std::string encode_stored_value(py::handle object);
 
 /// The callables that `_loading.load_search` returns. An optional method that the search lacks is null.
 struct Methods {

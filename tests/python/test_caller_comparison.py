@@ -134,7 +134,7 @@ def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
 @pytest.mark.parametrize("make_buffer", [lambda: [0], lambda: numpy.zeros(1)], ids=["list", "array"])
 @pytest.mark.parametrize("base", [lifeline.Search, lifeline.Enumeration])
 @pytest.mark.parametrize("is_reused", [False, True])
-def test_buffer_that_is_changed_between_two_children_is_refused(make_buffer, base, is_reused):
+def test_buffer_may_be_changed_between_two_children(make_buffer, base, is_reused):
     class Signs(base):
         def make_root(self):
             return 0, [0], [float("nan")]
@@ -153,11 +153,7 @@ def test_buffer_that_is_changed_between_two_children_is_refused(make_buffer, bas
             for child in self.make_children(state):
                 context.spawn(child)
 
-    if is_reused:
-        with pytest.raises(lifeline.InputError, match="pass a copy to each"):
-            lifeline.run(Signs(), workers=1)
-    else:
-        assert lifeline.run(Signs(), workers=1).result == 0
+    assert lifeline.run(Signs(), workers=1).result == 0
 
 
 def test_varying_part_of_a_result_hides_no_difference(set_native_weight):

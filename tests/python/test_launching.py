@@ -262,7 +262,7 @@ def test_check_finds_state_that_tasks_share(capsys):
             context.add(self.count)
 
     with pytest.raises(lifeline.JobError):
-        lifeline.check(Counter(1))
+        lifeline.check(Counter(1), compare_with_caller=False)
     assert "FAILED" in "".join(capsys.readouterr())
 
 
