@@ -67,7 +67,7 @@ def select_category(kind: Any) -> Category:
         return BUILTIN_CATEGORIES[kind]
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
         return Category.ARRAY
-    if issubclass(kind, SHARED_TYPES):
+    if issubclass(kind, SHARED_TYPES) or kind.__module__ == f"{__package__}._objects":  # Those are names.
         return Category.IMMUTABLE
     traits = get_type_traits(kind)
     if traits.is_plain and traits.base is tuple:

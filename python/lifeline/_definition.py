@@ -13,11 +13,11 @@ from typing import Any, NamedTuple, TypedDict
 
 from ._description import Description
 from ._format_1 import VariableCodecOfFormat1, compute_digest_of_format_1
+from ._job_definitions import StoredDefinitions, describe_definitions, is_definition
 from ._libraries import capture_library_state, read_user_source, seeds_random
 from ._pickling import dump_search
 from ._reduction import import_cloudpickle, is_own_module, is_standard_module, type_traits
 from ._references import Reference
-from ._result_classes import ClassLayouts, describe_classes
 from ._variables import ModuleState, capture_module_state, collect_all_variables, index_own_objects
 
 FORMAT = 2
@@ -34,7 +34,7 @@ class Header(TypedDict):
     modules: dict[str, tuple[str, str]]  # The file and its hash, by the name of the module.
     variables: dict[str, dict[str, str]]  # The digests, by the name of the module and by the full name.
     libraries: dict[str, str]  # The digest of each compared member of a library, by its full name.
-    classes: ClassLayouts  # Of those that a result can contain.
+    definitions: StoredDefinitions
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
 
 
@@ -106,7 +106,11 @@ def make_definition(search: object, kind: str, process_state: list[str]) -> Defi
         )
         raise
     module_state = capture_module_state(own_paths.keys(), process_state)
-    own_variables = collect_all_variables(own_paths.keys(), ())
+    own_definitions = [
+        value
+        for path, value in collect_all_variables(own_paths.keys(), ()).items()
+        if is_definition(value) and (value.__module__, *value.__qualname__.split(".")) == path
+    ]
     source = read_user_source(own_paths.values())
     library_state = capture_library_state(source, own_paths, process_state)
     header = Header(
@@ -123,7 +127,7 @@ def make_definition(search: object, kind: str, process_state: list[str]) -> Defi
             for settings in library_state.settings.values()
             for name, text in settings.items()
         },
-        classes=describe_classes([*pickled_search.definitions, *own_variables.values()]),
+        definitions=describe_definitions([*own_definitions, *pickled_search.definitions], own_paths),
         cells=collect_cells(pickled_search.definitions),
     )
     pickles = pickle.dumps((module_state, library_state, pickled_search.data))

@@ -21,9 +21,10 @@ from ._definition import (
     make_definition,
     split_definition,
 )
+from ._documents import parse_json
 from ._errors import InputError
 from ._forking import NODE_ENVIRONMENT
-from ._result_classes import ClassLayouts
+from ._job_definitions import JobDefinitions, StoredDefinitions
 from ._searches import PythonSearch
 from ._solvers import Solver
 
@@ -75,11 +76,13 @@ class JobDirectory:
     def has_float_objective(self) -> bool:
         return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
 
-    def read_class_layouts(self) -> ClassLayouts:
+    def read_definitions(self) -> JobDefinitions:
+        """Neither a solver nor a job of format 1 has any."""
+        stored = StoredDefinitions(layouts={}, module_names={})
         with contextlib.suppress(OSError), self.definition_path.open("rb") as file:
-            if (line := file.readline()).startswith(b"{"):  # The input of a solver has no header.
-                return split_definition(line)[0].get("classes", {})
-        return {}
+            if (line := file.readline()).startswith(b"{"):
+                stored = split_definition(line)[0].get("definitions", stored)
+        return JobDefinitions(stored, parse_json)
 
     def store_search(
         self, search: Searches, process_state: Iterable[str], compare_with_caller: bool

@@ -1,10 +1,9 @@
 """The result and status documents."""
 
-import contextvars
 import json
 from typing import Any
 
-from ._result_classes import ClassLayouts, stored_layouts
+from ._job_definitions import JobDefinitions
 from ._values import restore_object
 
 
@@ -37,10 +36,8 @@ def parse_json(text: str | bytes) -> Any:
     return json.loads(text, object_hook=convert_json_object)
 
 
-def parse_document(text: str | bytes, has_float_objective: bool, class_layouts: ClassLayouts) -> Document:
-    context = contextvars.copy_context()
-    context.run(stored_layouts.set, (class_layouts, parse_json))
-    document: Document = context.run(parse_json, text)
+def parse_document(text: str | bytes, has_float_objective: bool, definitions: JobDefinitions) -> Document:
+    document: Document = definitions.call_function(parse_json, text)
     if has_float_objective:
         convert_infinities(document)
     return document

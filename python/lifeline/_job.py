@@ -16,6 +16,7 @@ from ._documents import Document, parse_document
 from ._errors import InputError, Interrupted, JobError, make_job_exception
 from ._foreground import MAX_DIAGNOSTIC_SIZE, ForegroundCommand, is_interactive
 from ._native import Client
+from ._objects import JobClient
 
 BAD_INPUT_EXIT_CODE = 2
 SUSPENDED_EXIT_CODE = 75
@@ -109,7 +110,9 @@ class Job:
 
     def connect(self, *, timeout_s: float = 60, is_monitor: bool = False) -> Client:
         """Return a caller for the operations of shared objects, for use by one thread."""
-        return Client(str(self.directory), timeout_s, is_monitor)
+        client = JobClient(str(self.directory), timeout_s, is_monitor)
+        client.definitions = self._files.read_definitions()
+        return client
 
     def _run_tool(self, subcommand: str, *options: str) -> bytes:
         process = subprocess.run(
@@ -143,7 +146,7 @@ class Job:
             raise make_exit_error(exit_code, diagnostics)
 
     def _parse_document(self, text: bytes) -> Document:
-        return parse_document(text, self._files.has_float_objective(), self._files.read_class_layouts())
+        return parse_document(text, self._files.has_float_objective(), self._files.read_definitions())
 
     def _read_result(self) -> Document:
         document = self._parse_document(self._files.result_path.read_bytes())

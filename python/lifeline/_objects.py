@@ -4,13 +4,32 @@ The first parameter of each is the `context` of a task or of set-up code, or the
 """
 
 import dataclasses
-from collections.abc import Iterable
-from typing import Any, ClassVar
+import functools
+from collections.abc import Callable, Iterable
+from typing import Any, ClassVar, TypeVar, cast
 
 from . import _native
+from ._job_definitions import JobDefinitions
 from ._native import Client, Context
 
 Caller = Context | Client
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+
+class JobClient(Client):
+    definitions: JobDefinitions
+
+
+def use_job_definitions(method: Method) -> Method:
+    """For an operation that converts keys or values, whose classes a client must match with the job's."""
+
+    @functools.wraps(method)
+    def call_method(self: Any, caller: Caller, *arguments: Any, **keywords: Any) -> Any:
+        if type(caller) is JobClient:
+            return caller.definitions.call_function(method, self, caller, *arguments, **keywords)
+        return method(self, caller, *arguments, **keywords)
+
+    return cast(Method, call_method)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -24,10 +43,12 @@ class SharedObject:
 
 
 class ReadableObject(SharedObject):
+    @use_job_definitions
     def read(self, caller: Caller) -> Any:
         """Return the current value. docs/global-references.md says when a task may prune by it."""
         return self._operations.read(caller, self.name, False)
 
+    @use_job_definitions
     def read_uncommitted(self, caller: Caller) -> Any:
         """Like `read`, for a task whose effects do not depend on whether the value's task commits."""
         return self._operations.read(caller, self.name, True)
@@ -66,10 +87,12 @@ class Register(ReadableObject):
 class Record(ReadableObject):
     """The best known value, as a float, with its witness. Reads return that pair, or None."""
 
+    @use_job_definitions
     def update(self, caller: Caller, value: float, witness: Any = None) -> None:
         """Store `value` with `witness` if it is better, and wait until that is acknowledged."""
         self._operations.update(caller, self.name, value, witness, False)
 
+    @use_job_definitions
     def propose(self, caller: Caller, value: float, witness: Any = None) -> None:
         """Like `update`, but a task does not wait."""
         self._operations.update(caller, self.name, value, witness, True)
@@ -107,6 +130,7 @@ class Accumulator(ReadableObject):
 
     _operations = _native.accumulator
 
+    @use_job_definitions
     def add(self, caller: Caller, addend: Any) -> None:
         """Add `addend` exactly once. A task does not wait, and reads include its `addend` within 10 s."""
         self._operations.add(caller, self.name, addend)
@@ -121,10 +145,12 @@ class Table(SharedObject):
         """Return None if `key` has no entry."""
         return self.find_all(caller, [key])[0]
 
+    @use_job_definitions
     def find_all(self, caller: Caller, keys: Iterable[Any]) -> list[Any]:
         """Call `find` for each of `keys` in one batch."""
         return list(self._operations.find_all(caller, self.name, keys))
 
+    @use_job_definitions
     def get_or_insert(self, caller: Caller, key: Any, value: Any) -> Any:
         """Insert `value` unless `key` has an entry, and return the entry."""
         return self._operations.get_or_insert(caller, self.name, key, value)
@@ -133,6 +159,7 @@ class Table(SharedObject):
         """Return whether `owner` is the first to claim `key`, also when it claims again."""
         return self.claim_all(caller, [key], owner)[0]
 
+    @use_job_definitions
     def claim_all(self, caller: Caller, keys: Iterable[Any], owner: Any) -> list[bool]:
         """Call `claim` for each of `keys` in one batch."""
         return list(self._operations.claim_all(caller, self.name, keys, owner))
@@ -147,6 +174,7 @@ class Constant:
     def __getstate__(self) -> dict[str, Any]:
         return {"_reference": self._reference}
 
+    @use_job_definitions
     def get_value(self, caller: Caller) -> Any:
         """Return the value, which the first call fetches."""
         if not hasattr(self, "_value"):

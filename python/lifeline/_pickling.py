@@ -65,15 +65,16 @@ def add_definitions(named_definitions: dict[DefinitionName, Any]) -> None:
     definition_names.update({id(value): (name, value) for name, value in named_definitions.items()})
 
 
+def is_hidden(definition: Any) -> bool:
+    """Whether its module has nothing or another object under its name."""
+    owner: Any = sys.modules.get(str(definition.__module__))
+    for name in definition.__qualname__.split("."):
+        owner = getattr(owner, name, None)
+    return owner is not definition
+
+
 def name_definitions(values: Iterable[Any]) -> dict[DefinitionName, Any]:
     """Of those with one name, such as lambdas, the one that the module has under that name keeps it."""
-
-    def is_hidden(value: Any) -> bool:
-        owner: Any = sys.modules.get(str(value.__module__))
-        for name in value.__qualname__.split("."):
-            owner = getattr(owner, name, None)
-        return owner is not value
-
     named_definitions, name_counts = {}, dict[DefinitionName, int]()
     for value in sorted({id(value): value for value in values}.values(), key=is_hidden):
         module_name, name = key = str(value.__module__), value.__qualname__

@@ -12,7 +12,8 @@ from typing import Any
 from . import _native
 from ._copying import equal_copies, get_original
 from ._format_1 import load_task_of_format_1
-from ._pickling import Pickler, definition_names, find_definition
+from ._job_definitions import find_job_definition, find_shared_name
+from ._pickling import Pickler
 from ._reduction import call_without_depth_limit, get_type_traits, is_exact_array, reduce_object
 from ._references import SEARCH_ROOT, Reference, initial_objects
 from ._sets import BASE_SET_TYPES, SetProxies
@@ -66,14 +67,14 @@ class TaskPickler(Pickler):
         return True
 
     def reducer_override(self, value: Any) -> Any:
-        if entry := definition_names.get(id(value)):
-            return find_definition, entry[0]
+        if name := find_shared_name(value):
+            return find_job_definition, name
         if reference := self.find_reference(value):
             return get_initial_object, (reference,)
         return super().reducer_override(value)
 
     def is_sent_by_value(self, value: Any) -> bool:
-        return id(type(value)) not in definition_names and super().is_sent_by_value(value)
+        return super().is_sent_by_value(value) and find_shared_name(type(value)) is None
 
     def reduce_instance(self, value: Any) -> Any:
         if is_exact_array(value) and value.dtype.kind in "biufc" and value.flags.writeable:

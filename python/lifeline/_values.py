@@ -9,8 +9,8 @@ import sys
 import types
 from typing import Any
 
-from ._pickling import find_definition, get_definition_name
-from ._result_classes import find_result_class
+from ._job_definitions import find_job_definition, get_job_class_name
+from ._pickling import find_definition
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
 ORDERED_FORM = 1
@@ -92,7 +92,7 @@ def reduce_value(value: Any, form: int) -> tuple[Any, ...]:
         raise TypeError(
             "a key cannot contain an OrderedDict, whose equality is not transitive; use its items"
         )
-    class_name = get_definition_name(type(value))
+    class_name = get_job_class_name(type(value))
     if isinstance(value, enum.Enum) and not isinstance(value, (int, str)):
         return (None, value.name) if form == JSON_FORM else ("enum", [*class_name, value.value])
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
@@ -122,7 +122,7 @@ def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
         return None, {field.name: getattr(instance, field.name) for field in fields}
     compared_values = [getattr(instance, field.name) for field in fields if field.compare]
     other_values = [getattr(instance, field.name) for field in fields if not field.compare]
-    return "dataclass", [*get_definition_name(type(instance)), *compared_values], other_values
+    return "dataclass", [*get_job_class_name(type(instance)), *compared_values], other_values
 
 
 def reduce_number(number: Any, form: int) -> tuple[Any, ...]:
@@ -144,7 +144,7 @@ def freeze_key(key: Any) -> Any:
 
 
 def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
-    instance = object.__new__(find_result_class(*identity[:2]))
+    instance = object.__new__(find_job_definition(*identity[:2]))
     fields = sorted(dataclasses.fields(instance), key=lambda field: not field.compare)
     for field, value in zip(fields, identity[2:] + other_values, strict=True):
         object.__setattr__(instance, field.name, freeze_key(value) if instance.__hash__ else value)
@@ -152,7 +152,7 @@ def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
 
 
 def restore_subclass(value: Any, module_name: str, class_name: str) -> Any:
-    subclass = find_result_class(module_name, class_name)
+    subclass = find_job_definition(module_name, class_name)
     return subclass._make(value) if isinstance(value, tuple) else subclass(value)
 
 
@@ -186,7 +186,7 @@ RESTORERS: dict[str, Any] = {
     "complex": lambda parts: complex(*parts),
     "dataclass": restore_dataclass,
     "dict": lambda *entries: {freeze_key(key): value for key, value in entries},
-    "enum": lambda identity: find_result_class(*identity[:2])(identity[2]),
+    "enum": lambda identity: find_job_definition(*identity[:2])(identity[2]),
     "float": float,
     "fraction": lambda terms: find_definition("fractions", "Fraction")(*terms),
     "int": lambda digits: int(digits, 16),
