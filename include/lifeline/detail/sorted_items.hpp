@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <functional>
 #include <iterator>
 #include <mutex>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -14,6 +16,9 @@ namespace lifeline::detail {
 
 /// The items of a large TopK. It reads like a sorted, constant vector of at most `Count` items, but sorts
 /// only when it is read, so that an addition takes constant amortized time. Concurrent reads are safe.
+///
+/// Equivalent items stay in the order of their addition. So the times of the reads, which differ between the
+/// replicas of an accumulator, do not decide which items are kept.
 template <typename T, std::size_t Count, typename Compare>
 class SortedItems {
  public:
@@ -90,6 +95,10 @@ class SortedItems {
   }
 
  private:
+  static constexpr bool are_equivalent_items_equal =
+      std::is_integral_v<T> &&
+      (std::is_same_v<Compare, std::greater<>> || std::is_same_v<Compare, std::less<>>);
+
   void mark_sorted() const {
     sorted_size_ = items_.size();
     has_threshold_ = items_.size() >= Count;
@@ -100,8 +109,34 @@ class SortedItems {
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(std::min(items_.size(), Count)), items_.end());
   }
 
+  /// Moves the first `Count` items of a stable sort to the front, with the last of them at its final index.
+  void partition_stably() const {
+    Compare precedes{};
+    std::vector<T*> order(items_.size());
+    std::iota(order.begin(), order.end(), items_.data());
+    std::nth_element(
+        order.begin(), order.begin() + (Count - 1), order.end(), [&](const T* left, const T* right) {
+          return left < right ? !precedes(*right, *left) : static_cast<bool>(precedes(*left, *right));
+        });
+    std::vector<bool> is_before_last(items_.size());
+    for (std::size_t rank = 0; rank + 1 < Count; ++rank) {
+      is_before_last[static_cast<std::size_t>(order[rank] - items_.data())] = true;
+    }
+    T last_item = std::move(*order[Count - 1]);
+    for (std::size_t index = 0, kept_count = 0; index < items_.size(); ++index) {
+      if (is_before_last[index] && kept_count++ != index) {
+        items_[kept_count - 1] = std::move(items_[index]);
+      }
+    }
+    items_[Count - 1] = std::move(last_item);
+  }
+
   [[gnu::noinline]] void select_items() const {
-    std::nth_element(items_.begin(), items_.begin() + (Count - 1), items_.end(), Compare());
+    if constexpr (are_equivalent_items_equal) {
+      std::nth_element(items_.begin(), items_.begin() + (Count - 1), items_.end(), Compare());
+    } else {
+      partition_stably();
+    }
     truncate_items();
     sorted_size_ = 0;
     has_threshold_ = true;
@@ -112,7 +147,7 @@ class SortedItems {
       select_items();
     }
     const auto first_unsorted = items_.begin() + static_cast<std::ptrdiff_t>(sorted_size_);
-    std::sort(first_unsorted, items_.end(), Compare());
+    std::stable_sort(first_unsorted, items_.end(), Compare());
     if (sorted_size_ > 0) {
       std::vector<T> merged_items;
       merged_items.reserve(items_.size());

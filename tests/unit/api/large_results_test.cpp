@@ -110,6 +110,32 @@ TEST(LargeTopKTest, IsSortedAtEveryReadAndAfterCombiningAndDecoding) {
                std::domain_error);
 }
 
+TEST(LargeTopKTest, KeepsTheEarliestOfEquivalentItemsWheneverItIsRead) {
+  using Item = std::pair<int, int>;
+  struct ByScore {
+    bool operator()(const Item& left, const Item& right) const { return left.first > right.first; }
+  };
+  for (const int score_count : {1, 7, 1500}) {
+    for (const int read_period : {1, 700, 2500, 100'000}) {
+      std::vector<Item> expected;
+      TopK<Item, large_count, ByScore> top;
+      TopK<Item, large_count, ByScore> later_part;
+      for (int index = 1; index <= 12'000; ++index) {
+        expected.emplace_back((index * 7919 % score_count) + (score_count > 1 ? index / 3000 : 0), index);
+        auto& part = index <= 8000 ? top : later_part;
+        part.add(expected.back());
+        if (index % read_period == 0) {
+          std::ignore = encode(part);
+        }
+      }
+      top.combine(later_part);
+      std::ranges::stable_sort(expected, ByScore());
+      expected.resize(large_count);
+      ASSERT_TRUE(top.report() == expected) << score_count << " scores, a read every " << read_period;
+    }
+  }
+}
+
 struct Bins {
   std::vector<std::uint64_t> counts = std::vector<std::uint64_t>(min_large_result_size / 8);
 
