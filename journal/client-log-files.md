@@ -37,6 +37,17 @@ is what an interrupted copy leaves. Preallocated files would show truncation, bu
 start of the file, without syncing it. Appends use `O_DSYNC`, which flushes only their own range. The size survives a kill, and after a power
 failure it can only be too low.
 
+That was release 0.4.0, and it had two gaps: BeeGFS ignores `O_DSYNC`, and after a power loss the size could be 30 s old. Now a commit is: append, `fdatasync`, index, fence, size, `fdatasync`.
+
+| Option for the size | Why not |
+|---|---|
+| One sync for the group and its size | A power loss could keep the size without the group, and the job would ask for an operator. |
+| Sync it after the replies have left | It leaves a gap of one sync, and a failure would come after the reply. |
+| Write it before the fence | A founder that is reading the file could see the size without the group. |
+| **A second sync before the replies** | Chosen. |
+
+The second sync costs about one more sync time for each reply.
+
 ## Loading
 
 If each loader read every log, 2,000 nodes would open 4 million files. The founder has to check all logs anyway, so it stores which files

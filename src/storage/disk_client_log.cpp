@@ -53,10 +53,18 @@ class DiskClientLog::Writer {
   }
 
   bool commit_group(std::span<const ClientLogRecord> group, NodeId writer_id) {
-    // Each step is repeated by itself, so that a lasting failure of a later one does not fill the disk with
-    // copies.
-    return retry_step([&] { write_group(group, writer_id); }) && retry_step([&] { name_file(); }) &&
-           retry_step([&] { fence_.check_successor(); }) && retry_step([&] { confirm_size(); });
+    // Only a failure of the file repeats the write, so that a lasting failure of the index or the fence does
+    // not fill the disk with copies.
+    bool is_written = false;
+    return retry_step([&] {
+      if (!is_written || !file_) {
+        write_group(group, writer_id);
+        is_written = true;
+      }
+      name_file();
+      fence_.check_successor();
+      confirm_size();  // A founder that reads the file before the fence has passed would report damage.
+    });
   }
 
   /// Returns false if the run is superseded, or if its session has ended.
@@ -122,10 +130,9 @@ class DiskClientLog::Writer {
   }
 
   void confirm_size() {
-    if (std::unique_ptr<LogFileWriter> file = std::exchange(file_, nullptr)) {
-      file->confirm_size();
-      file_ = std::move(file);
-    }
+    std::unique_ptr<LogFileWriter> file = std::exchange(file_, nullptr);
+    file->confirm_size();
+    file_ = std::move(file);
   }
 
   std::filesystem::path run_path_;

@@ -8,14 +8,15 @@
 //   covers it, the first snapshot over which it can be replayed, the snapshot that its reply requires, and
 //   the request (shard_log.hpp) (bytes).
 //
-// The writer overwrites the size after each sync, and does not sync it. A bad record before that offset is
+// The writer overwrites and syncs the size before a group's replies leave. A bad record before that offset is
 // damage, and one after it is a torn write that served no reply. A size with a wrong hash is damage too,
 // since it lies in one sector and cannot tear. Several files can hold the same request.
 //
 // A request is: the session id; the client's id; the first batch whose reply the client still needs; whether
 // it is a batch (8), and if so the count of executed operations (32), whether others remain (8) and whether
 // the session keeps the last result (8); the list of operations that failed their trial (32 each); the hash
-// of the results; the operations (bytes). The batches of a session have consecutive numbers.
+// of the results; the operations (bytes); unless release 0.4.0 wrote it, the number up to which the shard's
+// requests were durable. The batches of a session have consecutive numbers.
 //
 // `log-index` has entries of 32 bytes: a kind, a name, and `H(both)`. The first has kind 0 and a name of
 // zeros. Entry number ID has kind 1 and names the latest log of node ID, or is all zeros.
@@ -53,11 +54,9 @@ void visit_group(BytesView group, std::uint64_t end_offset, const LogRecordVisit
 
 }  // namespace
 
-// O_DSYNC flushes only the appended range. A sync of the file would also write the page of the size field.
 LogFileWriter::LogFileWriter(const fs::path& run_path, const LogFileName& name,
                              const LogFileName& previous_name)
-    : synced_file_(run_path / format_log_file_name(name), O_WRONLY | O_CREAT | O_EXCL | O_DSYNC),
-      buffered_file_(run_path / format_log_file_name(name), O_WRONLY),
+    : file_(run_path / format_log_file_name(name), O_WRONLY | O_CREAT | O_EXCL),
       unwritten_header_(encode_size_field(0) + encoder_.encode_header()) {
   const Bytes names = encode(name, previous_name);
   unwritten_header_ += encoder_.encode_record_prefix(names) + names;
@@ -70,12 +69,14 @@ void LogFileWriter::append_group(std::span<const ClientLogRecord> records) {
     encoder.write(record);
   }
   const Bytes prefix = std::exchange(unwritten_header_, {}) + encoder_.encode_record_prefix(group);
-  synced_file_.write_parts(size_, std::array<BytesView, 2>{prefix, group});
+  file_.write_parts(size_, std::array<BytesView, 2>{prefix, group});
+  file_.sync_data();  // The client cache of BeeGFS ignores O_DSYNC.
   size_ += prefix.size() + group.size();
 }
 
 void LogFileWriter::confirm_size() const {
-  buffered_file_.write_range(0, encode_size_field(size_));
+  file_.write_range(0, encode_size_field(size_));
+  file_.sync_data();
 }
 
 LogFileSummary scan_log_file(const fs::path& run_path, const LogFileName& name, std::uint64_t max_size,

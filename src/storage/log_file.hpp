@@ -24,13 +24,11 @@ class LogFileWriter {
   /// Returns once `records` are synced.
   void append_group(std::span<const ClientLogRecord> records);
 
-  /// Stores the synced size in the file, so that a reader can tell later damage from a torn last write. It
-  /// waits for no disk: after a power failure, the stored size may only be too low.
+  /// Stores and syncs the size, so that a reader can tell later damage from a torn last write.
   void confirm_size() const;
 
  private:
-  FileDescriptor synced_file_;
-  FileDescriptor buffered_file_;
+  FileDescriptor file_;
   RecordEncoder encoder_;
   Bytes unwritten_header_;
   std::uint64_t size_ = 0;

@@ -106,8 +106,9 @@ std::optional<LogFileIndex> read_log_index(const fs::path& run_path) {
 
 void write_latest_file_entry(const fs::path& run_path, const LogFileName& name) {
   // Without O_DSYNC, an NFS client would write the whole page, with stale entries of other machines.
-  FileDescriptor(run_path / log_index_name, O_WRONLY | O_DSYNC)
-      .write_range(to_number(name.writer) * entry_size, encode_entry(EntryKind::latest_file, name));
+  const FileDescriptor file(run_path / log_index_name, O_WRONLY | O_DSYNC);
+  file.write_range(to_number(name.writer) * entry_size, encode_entry(EntryKind::latest_file, name));
+  file.sync_data();  // The client cache of BeeGFS ignores that flag.
 }
 
 }  // namespace lifeline::detail

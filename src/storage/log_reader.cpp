@@ -14,10 +14,9 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t max_batch_size = std::uint64_t{256} << 10U;
 
-/// Adds the file to `survey`, and returns its predecessor. A file that nothing names has served no reply, and
-/// may lack its header.
-std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileName& name, bool is_named,
-                                       LogSurvey& survey) {
+/// Adds the file to `survey`. A file that nothing names may lack its header.
+LogFileSummary survey_file(const fs::path& run_path, const LogFileName& name, bool is_named,
+                           LogSurvey& survey) {
   const std::string relative_path = run_path.filename() / format_log_file_name(name);
   std::set<ShardId> shards;
   LogFileSummary summary;
@@ -35,7 +34,7 @@ std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileNa
     if (is_named) {
       survey.defects.push_back(fmt::format("{} is missing", relative_path));
     }
-    return std::nullopt;
+    return {};
   }
   if (is_named && !summary.confirmed_size) {
     survey.defects.push_back(
@@ -47,7 +46,7 @@ std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileNa
   for (const ShardId shard : shards) {
     survey.sources[shard].push_back({.name = name, .size = summary.intact_size});
   }
-  return summary.previous_name;
+  return summary;
 }
 
 }  // namespace
@@ -62,11 +61,26 @@ LogSurvey survey_logs(const fs::path& run_path, const LogFileIndex& index, Snaps
     is_named[name] = true;
   }
   LogSurvey survey;
+  std::optional<LogFileName> unlisted_name;
   for (auto file = is_named.begin(); file != is_named.end() && file->first.covering_snapshot > snapshot;
        ++file) {
-    if (const std::optional<LogFileName> previous_name =
-            survey_file(run_path, file->first, file->second, survey)) {
-      is_named[*previous_name] = true;
+    const LogFileSummary summary = survey_file(run_path, file->first, file->second, survey);
+    if (summary.previous_name) {
+      is_named[*summary.previous_name] = true;
+    }
+    if (!file->second && summary.confirmed_size > 0U) {
+      unlisted_name = file->first;
+    }
+  }
+  // A size is confirmed only once the index names the file. So this index is from a backup, which may also
+  // have replaced the files that it names. A defect can break a chain of names too.
+  if (unlisted_name && survey.defects.empty()) {
+    for (const LogFileName& name : index.latest_files) {
+      if (name.covering_snapshot > snapshot) {
+        survey.defects.push_back(fmt::format("{} may be an older copy, since {} is older than {}",
+                                             (run_path.filename() / format_log_file_name(name)).string(),
+                                             log_index_name, format_log_file_name(*unlisted_name)));
+      }
     }
   }
   return survey;

@@ -22,7 +22,7 @@ using LogSources = std::map<ShardId, std::vector<LogPrefix>>;
 struct LogSurvey {
   LogSources sources;
   std::set<SnapshotId> required_snapshots;  ///< Of all records.
-  std::vector<std::string> defects;  ///< Each names a missing or damaged file, relative to the job directory.
+  std::vector<std::string> defects;  ///< Each names a missing, damaged or outdated file in the job directory.
 };
 
 /// For a founder: reads the logs that `snapshot` does not cover, and checks that none of `index` is missing

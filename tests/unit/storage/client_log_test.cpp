@@ -5,6 +5,7 @@
 
 #include "restart_point_fixture.hpp"
 #include "storage/run_fence.hpp"
+#include "write_cache.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -176,6 +177,58 @@ TEST_F(ClientLogFileTest, FailedWriteIsRepeatedInANewFile) {
   static_cast<void>(std::signal(SIGXFSZ, handler));
   EXPECT_TRUE(is_durable && !is_failing_ && fs::exists(get_path("log-2-1-2")));
   EXPECT_THAT(replay_in_next_run(), ElementsAre(1, 2));
+}
+
+TEST_F(ClientLogFileTest, DurableRecordSurvivesAnyFailedCallOnACacheThatIgnoresTheSyncFlag) {
+  std::vector<std::uint64_t> numbers;
+  for (int call_index = 0; call_index < 12; ++call_index) {
+    const WriteCache cache({.ignores_sync_flag = true, .failing_call_index = call_index});
+    {
+      DiskClientLog log = make_log(call_index + 1);
+      for (int count = 0; count < 2; ++count) {
+        ASSERT_TRUE(commit_records(log, {make_record(numbers.emplace_back(numbers.size() + 1))}));
+      }
+    }
+    wait_for_thread();
+  }
+  EXPECT_EQ(read_log_index(directory_.get_run_path(1)).value().latest_files.size(), 12U);
+  EXPECT_EQ(replay_in_next_run(), numbers);
+}
+
+TEST_F(ClientLogFileTest, R211DamageToTheLastRecordIsNamedAfterAPowerLoss) {
+  DiskClientLog log = make_log(1);
+  {
+    const WriteCache cache({});
+    ASSERT_TRUE(commit_records(log, {make_record(1)}));
+    ASSERT_TRUE(commit_records(log, {make_record(2)}));
+  }
+  fs::resize_file(get_path("log-2-1-1"), fs::file_size(get_path("log-2-1-1")) - 1);
+  expect_refusal("log-2-1-1");
+}
+
+TEST_F(ClientLogFileTest, R211LogFromABackupIsNamedBesideANewerLog) {
+  DiskClientLog log = make_log(1);
+  DiskClientLog joiner_log = make_log(2);
+  ASSERT_TRUE(commit_records(log, {make_record(1)}));
+  const std::string saved_log = read_file(get_path("log-2-1-1"));
+  const std::string saved_index = read_file(get_path("log-index"));
+  ASSERT_TRUE(commit_records(log, {make_record(2)}));
+  ClientLogRecord foreign_record = make_record(1);
+  foreign_record.shard = ShardId{5};
+  ASSERT_TRUE(commit_records(joiner_log, {foreign_record}));
+  replace_file(get_path("log-2-1-1"), saved_log);
+  replace_file(get_path("log-index"), saved_index);
+  expect_refusal("log-2-1-1");
+}
+
+TEST_F(ClientLogFileTest, BackupWhoseLogsTheSnapshotCoversTakesBackNoRecord) {
+  DiskClientLog log = make_log(1);
+  ASSERT_TRUE(commit_records(log, {make_record(1)}));
+  const std::string saved_index = read_file(get_path("log-index"));
+  save_snapshot(1, 2);
+  ASSERT_TRUE(commit_records(log, {make_record(2, 3)}));
+  replace_file(get_path("log-index"), saved_index);
+  EXPECT_THAT(replay_in_next_run(), ElementsAre(2));
 }
 
 TEST_F(ClientLogFileTest, LogStaysUntilBothSnapshotsCoverIt) {
