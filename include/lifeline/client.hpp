@@ -29,7 +29,8 @@ struct ClientOptions {
 };
 
 /// A connection that follows the job's membership, also while it is not in use. Its operations on one object
-/// take effect once, in the order in which they started. Use one Client per thread.
+/// take effect once, in the order in which they started. Use one Client per thread. A forked child
+/// gets its own connection at its first operation, and the operations that were pending stay the parent's.
 ///
 /// No restart takes back a reply, so an operation waits until its request is in the client log, and until:
 ///

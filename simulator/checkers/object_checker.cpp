@@ -62,6 +62,22 @@ class ReplicaReader final : public CallExecutor {
   bool is_complete_ = true;
 };
 
+/// The group, both parts of the id, whether it is watched, the type and the state.
+using CapturedObject = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, bool, TypeId, Bytes>;
+
+std::vector<CapturedObject> list_objects(ObjectStore& store) {
+  std::vector<CapturedObject> objects;
+  const std::unique_ptr<StateCapture> capture = store.capture_state();
+  capture->read_piece();  // The summary.
+  while (const std::optional<Bytes> piece = capture->read_piece()) {
+    for (Decoder decoder(*piece); !decoder.get_remainder().empty();) {
+      objects.push_back(decoder.read<CapturedObject>());
+    }
+  }
+  std::ranges::sort(objects);
+  return objects;
+}
+
 /// The leading digits are the run number.
 std::int64_t get_history_time(const JobClients& job) {
   return (job.cluster->get_time() + (10'000s * job.cluster->get_directory().get_run_count())).count();
@@ -223,6 +239,26 @@ void ObjectChecker::on_view(const View& view) {
   }
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);
+    check_replica_agreement(view);
+  }
+}
+
+void ObjectChecker::check_replica_agreement(const View& view) const {
+  for (const ShardConfig& shard : view.shards) {
+    std::map<LogIndex, std::vector<CapturedObject>> objects_by_index;
+    for (const NodeId node : shard.replicas) {
+      Process& process = cluster_->get_process(node);
+      if (shard.kind != ShardKind::objects || !process.is_alive() || process.get_id() != node) {
+        continue;
+      }
+      process.get_executor().run_jobs();
+      Replica& replica = *process.get_node().get_replicas().at(shard.id);
+      const std::vector objects =
+          list_objects(dynamic_cast<ObjectMachine&>(replica.get_machine()).get_state().get_store());
+      check_property(objects_by_index.try_emplace(replica.get_last_index(), objects).first->second == objects,
+                     "log agreement", "the objects of shard {} on n{} differ from another replica's",
+                     to_number(shard.id), to_number(node));
+    }
   }
 }
 

@@ -46,6 +46,10 @@ class ObjectChecker final : public Observer {
   /// Throws CheckFailure.
   void check_history() const;
 
+  /// Throws CheckFailure if two replicas of an object shard have applied the same entries, and differ in an
+  /// object. Only the primary executes the reads of tasks and monitors, so those must change nothing.
+  void check_replica_agreement(const View& view) const;
+
   [[nodiscard]] std::uint64_t get_reply_count() const { return job_->reply_count; }
   ModelClient& get_client() { return job_->clients.front(); }
 

@@ -121,7 +121,7 @@ std::uint64_t ModelClientLog::append_records(std::vector<ClientLogRecord> record
   const bool was_idle = unsynced_records_.empty();
   const std::uint32_t run_number = directory_->get_run_count();
   for (ClientLogRecord& record : records) {
-    if (random_->draw_boolean(0.5)) {
+    if (random_->draw_boolean(0.5) && !directory_->get_conditions().skips_log_syncs) {
       directory_->store_record(run_number, record, run_number + random_->draw_element({1U, 1U, 2U}));
     }
     unsynced_records_.push_back(std::move(record));

@@ -1,7 +1,11 @@
 #include "lifeline/client.hpp"
 
+#include <pthread.h>
+
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <system_error>
 #include <thread>
 
 #include "client/object_connection.hpp"
@@ -18,6 +22,16 @@ namespace {
 constexpr std::chrono::years max_timeout{100};
 
 constexpr auto background_interval = std::chrono::milliseconds(10);
+
+/// Differs between a process and each of its descendants. Unlike getpid(), it costs no system call.
+std::uint32_t get_fork_count() {
+  static constinit std::atomic<std::uint32_t> fork_count = 0;
+  static const int error = ::pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "pthread_atfork");
+  }
+  return fork_count;
+}
 
 void check_thread_runs_no_task() {
   if (detail::get_thread_role().origin != nullptr) {
@@ -100,23 +114,48 @@ class JobKeyVersion final : public detail::KeyVersionSource {
 
 /// A waiting caller runs the event loop itself, which spares two thread switches per operation. A background
 /// thread runs it in between, to follow the membership.
+///
+/// It belongs to one process. A forked child's copy has the parent's sessions and sockets, lacks the thread,
+/// and may be in the middle of an event. So the child neither runs nor destroys that copy.
 class Client::Executor final : public detail::CallExecutor {
  public:
-  explicit Executor(const ClientOptions& options)
-      : connection_(make_location(options), get_timeout(options), options.is_monitor),
-        key_version_([this] { return get_location(); }, get_timeout(options)),
+  Executor(detail::JobLocation location, detail::Duration timeout, bool is_monitor)
+      : initial_location_(std::move(location)),
+        timeout_(timeout),
+        is_monitor_(is_monitor),
+        connection_(initial_location_, timeout, is_monitor),
+        key_version_([this] { return get_location(); }, timeout),
         thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
+
+  [[nodiscard]] bool is_inherited() const { return fork_count_ != get_fork_count(); }
+
+  /// Returns an executor of the same job for this process. Requires is_inherited().
+  std::unique_ptr<Executor> make_successor() {
+    return std::make_unique<Executor>(get_location(), timeout_, is_monitor_);
+  }
+
+  /// Replaces the destructor of an inherited executor.
+  static void abandon_copy(std::unique_ptr<Executor> executor) {
+    detail::remove_key_version_source(executor.release()->key_version_);
+  }
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
     check_thread_runs_no_task();
     key_version_.check_names();
     const std::scoped_lock lock(mutex_);
     const std::size_t argument_bytes = call->argument.size();
-    connection_.submit_call(call);
+    const bool compares_values = call->opcode == detail::Opcode::compare_exchange &&
+                                 detail::find_operation(call->type, detail::Opcode::encode_key) != nullptr;
+    connection_.submit_call(compares_values ? wrap_exchange(call) : call);
     window_.add_call(call, argument_bytes, [this](const detail::Call& oldest) { run_until_done(oldest); });
   }
 
   void wait_for_call(const detail::Call& call) override {
+    if (is_inherited()) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the executor completes its calls.
+      return detail::complete_call(const_cast<detail::Call&>(call), detail::CallStatus::unknown_session,
+                                   "the operation started before a fork, so only the parent gets its result");
+    }
     const std::scoped_lock lock(mutex_);
     run_until_done(call);
   }
@@ -127,13 +166,36 @@ class Client::Executor final : public detail::CallExecutor {
   }
 
  private:
-  static detail::Duration get_timeout(const ClientOptions& options) {
-    return std::min<std::chrono::milliseconds>(options.timeout, max_timeout);
+  /// A result that equals the expected value means success. But if it has other bytes, the job has exchanged
+  /// it only if its program can compare values of that type.
+  detail::CallPointer wrap_exchange(const detail::CallPointer& call) {
+    using detail::CallStatus;
+    detail::CallPointer exchange = detail::make_call(call->key, call->type, call->opcode, call->argument);
+    exchange->on_done = [this, call](const detail::Call& exchanged) {
+      const auto expected = detail::Decoder(call->argument).read<detail::BytesView>();
+      if (exchanged.status != CallStatus::ok || exchanged.result == expected ||
+          !detail::are_states_equal(call->type, expected, exchanged.result)) {
+        return detail::complete_call(*call, exchanged.status, exchanged.result);
+      }
+      const detail::CallPointer probe = detail::make_call(call->key, call->type, detail::Opcode::encode_key);
+      probe->on_done = [call, result = exchanged.result](const detail::Call& probed) {
+        probed.status == CallStatus::unknown_operation
+            ? detail::complete_call(*call, probed.status,
+                                    "the value equals `expected` but has other bytes, and the job's program "
+                                    "cannot compare values of this type. Use the type there, or pass the "
+                                    "value that a read returns")
+            : detail::complete_call(*call, probed.status,
+                                    probed.status == CallStatus::ok ? result : probed.result);
+      };
+      connection_.submit_call(probe);
+    };
+    return exchange;
   }
 
   detail::JobLocation get_location() {
-    const std::scoped_lock lock(mutex_);
-    return connection_.get_current_location();
+    // No thread of a child releases an inherited lock.
+    const auto lock = is_inherited() ? std::unique_lock(mutex_, std::try_to_lock) : std::unique_lock(mutex_);
+    return lock ? connection_.get_current_location() : initial_location_;
   }
 
   void run_until_done(const detail::Call& call) {
@@ -167,6 +229,10 @@ class Client::Executor final : public detail::CallExecutor {
     }
   }
 
+  std::uint32_t fork_count_ = get_fork_count();
+  detail::JobLocation initial_location_;
+  detail::Duration timeout_;
+  bool is_monitor_;
   std::mutex mutex_;
   detail::ObjectConnection connection_;
   JobKeyVersion key_version_;  ///< Its functions may lock `mutex_`.
@@ -175,20 +241,30 @@ class Client::Executor final : public detail::CallExecutor {
   std::jthread thread_;
 };
 
-Client::Client(const ClientOptions& options) : executor_(std::make_unique<Executor>(options)) {
+Client::Client(const ClientOptions& options)
+    : executor_(std::make_unique<Executor>(make_location(options),
+                                           std::min<std::chrono::milliseconds>(options.timeout, max_timeout),
+                                           options.is_monitor)) {
   detail::check_registered_types();
 }
 
-// The last large replies may be unacknowledged.
 Client::~Client() {
-  executor_->flush_calls();
+  flush_operations();  // The last large replies may be unacknowledged.
+  if (executor_->is_inherited()) {
+    Executor::abandon_copy(std::move(executor_));
+  }
 }
 
 void Client::flush_operations() {
-  executor_->flush_calls();
+  if (!executor_->is_inherited()) {
+    executor_->flush_calls();
+  }
 }
 
 detail::CallExecutor& Client::get_executor() {
+  if (executor_->is_inherited()) {
+    Executor::abandon_copy(std::exchange(executor_, executor_->make_successor()));
+  }
   return *executor_;
 }
 

@@ -10,6 +10,12 @@ namespace {
 /// After this much silence, and then at this interval, the client rereads the job directory.
 constexpr Duration directory_interval = std::chrono::milliseconds(50);
 
+/// The members of a superseded run may answer a client, and yet hold its calls.
+constexpr Duration stalled_call_interval = std::chrono::seconds(1);
+
+/// R204: the members release the replies that they hold only after the result is stored.
+constexpr Duration last_reply_timeout = std::chrono::seconds(2);
+
 }  // namespace
 
 ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool is_monitor)
@@ -19,7 +25,7 @@ ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool 
   io_context_.get_executor().on_work_started();
   session_.add_contacts(location_.seeds);
   if (location_.token) {
-    connect_to_job(*location_.token, JobId{});
+    connect_to_job(*location_.token, location_.fingerprints.job_id);
   }
   read_directory();
 }
@@ -45,7 +51,9 @@ void ObjectConnection::connect_to_job(const std::string& token, JobId job_id) {
 JobLocation ObjectConnection::get_current_location() const {
   JobLocation location = location_;
   if (!location.seeds.empty() && session_.has_reached_job()) {
-    location.seeds.assign(session_.get_contacts().begin(), session_.get_contacts().end());
+    std::ranges::copy_if(
+        session_.get_contacts(), std::back_inserter(location.seeds),
+        [this](const Address& address) { return std::ranges::count(location_.seeds, address) == 0; });
     location.fingerprints.job_id = transport_->get_job_id();
   }
   return location;
@@ -98,16 +106,16 @@ void ObjectConnection::read_directory() {
   if (directory_follower_->is_unverified_copy()) {
     last_failure_ = "no member writes to the job directory, which seems to be a copy";
   }
-  suspension_text_.reset();
+  end_text_.reset();
+  result_time_ = state.result ? std::min(result_time_, get_time()) : never;
   if (state.result) {
-    session_.fail_calls(CallStatus::job_ended,
-                        fmt::format("its state is {}", get_state_name(state.result->state)));
-  } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
-    suspension_text_ = fmt::format("it is suspended: {}", state.run_end->cause);
-    // The calls continue in the next run, if that starts within the timeout.
-    if (!session_.has_reached_job()) {
-      session_.fail_calls(CallStatus::job_ended, *suspension_text_);
+    end_text_ = fmt::format("its state is {}", get_state_name(state.result->state));
+    if (!session_.has_reached_job() || get_time() >= result_time_ + last_reply_timeout) {
+      session_.fail_calls(CallStatus::job_ended, *end_text_);
     }
+  } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
+    // The calls continue in the next run, if that starts within the timeout.
+    end_text_ = fmt::format("it is suspended: {}", state.run_end->cause);
   } else if (state.contacts) {
     session_.add_contacts(state.contacts->addresses);
     session_.on_listed_run(state.run_number);
@@ -131,6 +139,7 @@ void ObjectConnection::submit_call(CallPointer call) {
 void ObjectConnection::poll_directory(Time now) {
   if (now >= directory_time_ + directory_interval) {
     directory_time_ = now;
+    session_.add_contacts(location_.seeds);  // The addresses of other members may have displaced them.
     try {
       read_directory();
     } catch (const std::runtime_error& error) {
@@ -139,11 +148,32 @@ void ObjectConnection::poll_directory(Time now) {
   }
 }
 
+// While members answer, only they can end the calls, so neither the job's state nor an error counts.
+void ObjectConnection::add_listed_contacts() {
+  session_.add_contacts(location_.seeds);
+  try {
+    if (const auto state = directory_follower_ ? directory_follower_->read_state() : std::nullopt;
+        state && state->contacts) {
+      session_.add_contacts(state->contacts->addresses);
+    }
+  } catch (const std::runtime_error& error) {
+    last_failure_ = error.what();
+  }
+}
+
 void ObjectConnection::check_silence(Time now) {
   session_.discount_pause(timeout_);
   session_.fail_unreachable_calls(timeout_);
   const Time silence_start = session_.get_silence_start();
   is_idle_ = session_.is_idle();
+  if (const std::uint64_t count = session_.get_result_count();
+      std::exchange(result_count_, count) != count || is_idle_) {
+    progress_time_ = now;
+  } else if (!session_.is_monitor() &&
+             now >= std::max({progress_time_, directory_time_, busy_start_time_}) + stalled_call_interval) {
+    progress_time_ = now;
+    add_listed_contacts();
+  }
   if (silence_start == never || is_idle_) {
     return;
   }
@@ -151,8 +181,8 @@ void ObjectConnection::check_silence(Time now) {
     poll_directory(now);
   }
   if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
-    session_.fail_calls(suspension_text_ ? CallStatus::job_ended : CallStatus::unreachable,
-                        suspension_text_.value_or(last_failure_));
+    session_.fail_calls(end_text_ ? CallStatus::job_ended : CallStatus::unreachable,
+                        end_text_.value_or(last_failure_));
   }
   is_idle_ = session_.is_idle();
 }

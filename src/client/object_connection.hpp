@@ -23,7 +23,7 @@ class ObjectConnection final : private Environment {
 
   void fail_calls(std::string_view cause) { session_.fail_calls(CallStatus::unreachable, cause); }
 
-  /// Returns where the job is now: with its id, and with the latest contacts in place of any seeds.
+  /// Returns where the job is now: with its id, and with the latest contacts after any seeds.
   [[nodiscard]] JobLocation get_current_location() const;
 
   /// Another thread may post to it.
@@ -40,6 +40,7 @@ class ObjectConnection final : private Environment {
   void on_authentication_failure(const Address& address, const std::string& cause);
   void read_directory();
   void poll_directory(Time now);
+  void add_listed_contacts();
   void check_silence(Time now);
 
   JobLocation location_;
@@ -52,8 +53,11 @@ class ObjectConnection final : private Environment {
   bool is_idle_ = true;  ///< No call has been pending since the last run_handlers().
   Time busy_start_time_{};
   Time directory_time_{};
+  Time progress_time_{};  ///< Of the latest change of `result_count_`, or add_listed_contacts().
+  std::uint64_t result_count_ = 0;
   std::string last_failure_;
-  std::optional<std::string> suspension_text_;  ///< Set if the job directory last showed a suspended job.
+  std::optional<std::string> end_text_;  ///< Set if the job directory last showed a result or a suspension.
+  Time result_time_ = never;             ///< Since which it has shown a result.
   std::set<Address> rejecting_seeds_;
 };
 

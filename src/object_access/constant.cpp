@@ -46,9 +46,11 @@ ConstantHandle store_constant(SetupCaller caller, const ObjectType& type, BytesV
   const ConstantHandle handle{.id_high = address.id_high,
                               .id_low = address.id_low,
                               .chunk_count = static_cast<std::uint32_t>((bytes.size() / piece_bytes) + 1)};
-  const bool is_new = create_chunks(caller, handle, bytes);
-  if (auto& collector = static_cast<WorkerAccess&>(caller.get_call_executor()).get_constant_collector();
-      collector && is_new) {
+  auto& collector = static_cast<WorkerAccess&>(caller.get_call_executor()).get_constant_collector();
+  if (collector) {
+    collector->agree_on_constant(handle);
+  }
+  if (create_chunks(caller, handle, bytes) && collector) {
     collector->add_constant(handle, bytes);
   }
   return handle;

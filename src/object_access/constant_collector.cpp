@@ -17,6 +17,12 @@ constexpr std::uint64_t object_size_divisor = 8;
 /// Keeps the registry below max_object_size. Beyond it, all constants so far become permanent.
 constexpr std::size_t max_registry_size = max_object_size / 2;
 
+CallPointer make_registry_call(Opcode opcode, Bytes argument) {
+  // No name of a user's object has this seed.
+  const ObjectKey key{.address = make_address({}, constant_registry_type)};
+  return make_call(key, constant_registry_type, opcode, std::move(argument));
+}
+
 }  // namespace
 
 ConstantCollector::ConstantCollector(Caller caller, const Phase& phase)
@@ -57,7 +63,7 @@ void ConstantCollector::collect_constants(const Phase& phase) {
   remove_reachable_ids(std::move(held_ids), garbage);
   for (const ConstantId id : candidates) {
     if (garbage.contains(id)) {
-      run_step(make_destruction_call(registry_.entries.extract(id).mapped().handle));
+      run_step(make_destruction_call(registry_.entries.extract(id).mapped().handle), ++last_step_);
     } else {
       registry_.entries.at(id).is_held_by_objects = true;
     }
@@ -105,6 +111,20 @@ Bytes ConstantCollector::call_all_shards(Opcode opcode, Bytes argument) {
       .get_result();
 }
 
+void ConstantCollector::agree_on_constant(ConstantHandle handle) {
+  if (is_registry_cleared_ || run_step(make_registry_call(Opcode::agree_on_value, encode(handle)),
+                                       ++last_agreement_step_) == encode(handle)) {
+    return;
+  }
+  // The first step is that of the last save_registry(), which the other execution may make earlier or later.
+  registry_.entries.clear();
+  for (int count = 0; count < 2; ++count) {
+    has_changed_ = true;
+    save_registry();
+  }
+  is_registry_cleared_ = true;
+}
+
 void ConstantCollector::add_constant(ConstantHandle handle, BytesView bytes) {
   Entry& entry = registry_.entries[handle.id_high] = {.handle = handle};
   finder_.find_ids(bytes, entry.referenced_ids);
@@ -113,7 +133,7 @@ void ConstantCollector::add_constant(ConstantHandle handle, BytesView bytes) {
 }
 
 void ConstantCollector::save_registry() {
-  if (!std::exchange(has_changed_, false)) {
+  if (!std::exchange(has_changed_, false) || is_registry_cleared_) {
     return;
   }
   registry_.phase_index = phase_index_;
@@ -125,19 +145,18 @@ void ConstantCollector::save_registry() {
 
 /// Returns empty bytes for a registry that does not exist.
 Bytes ConstantCollector::call_registry(Opcode opcode, Bytes argument) {
-  // No name of a user's object has this seed.
-  const ObjectKey key{.address = make_address({}, constant_registry_type)};
-  return run_step(make_call(key, constant_registry_type, opcode, std::move(argument)));
+  return run_step(make_registry_call(opcode, std::move(argument)), ++last_step_);
 }
 
-Bytes ConstantCollector::run_step(CallPointer call) {
-  call->set_up_step = ++last_step_;
+Bytes ConstantCollector::run_step(CallPointer call, std::uint64_t step) {
+  call->set_up_step = step;
   return caller_
-      .start_call<Bytes>(
-          std::move(call),
-          [](const Call& completed) {
-            return completed.status == CallStatus::not_found ? Bytes() : Bytes(get_call_result(completed));
-          })
+      .start_call<Bytes>(std::move(call),
+                         [](const Call& completed) {
+                           const bool has_no_result = completed.status == CallStatus::not_found ||
+                                                      completed.status == CallStatus::nondeterministic_set_up;
+                           return has_no_result ? Bytes() : Bytes(get_call_result(completed));
+                         })
       .get_result();
 }
 

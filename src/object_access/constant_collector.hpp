@@ -5,6 +5,7 @@
 
 #include "lifeline/objects/constant.hpp"
 #include "object_store/constant_references.hpp"
+#include "object_store/set_up_step.hpp"
 
 namespace lifeline::detail {
 
@@ -21,6 +22,10 @@ class ConstantCollector {
   /// too, with numbers of their own, and all executions adopt the outcome of the first scan. `caller` does
   /// not number its calls.
   ConstantCollector(Caller caller, const Phase& phase);
+
+  /// Precedes the creation of each constant. If another execution has created a different one in its place,
+  /// no registry could list those of both, so all constants up to the end of this phase become permanent.
+  void agree_on_constant(ConstantHandle handle);
 
   /// Records a constant with the encoding `bytes` that did not exist before. A constant that is not recorded
   /// stays, and can refer only to constants that are not recorded either.
@@ -50,16 +55,19 @@ class ConstantCollector {
   std::set<ConstantId> scan_all_objects(std::set<ConstantId> ids);
   /// Returns the concatenated results.
   Bytes call_all_shards(Opcode opcode, Bytes argument);
-  Bytes run_step(CallPointer call);
+  /// A step that another execution has made with another argument has no effect, and an empty result.
+  Bytes run_step(CallPointer call, std::uint64_t step);
   Bytes call_registry(Opcode opcode, Bytes argument = {});
 
   Caller caller_;
   std::uint64_t phase_index_;
-  std::uint64_t last_step_ = std::uint64_t{1} << 63U;
+  std::uint64_t last_step_ = collector_step_base;
+  std::uint64_t last_agreement_step_ = constant_agreement_step_base;
   Registry registry_;
   ReferenceFinder finder_;  ///< For the ids of `registry_` at the start, and the new ones.
   bool is_registry_stored_ = false;
   bool has_changed_ = false;
+  bool is_registry_cleared_ = false;
 };
 
 }  // namespace lifeline::detail

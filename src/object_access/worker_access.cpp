@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "lifeline/objects/constant.hpp"
+#include "object_store/set_up_step.hpp"
 #include "objects/table_messages.hpp"
 #include "wire/hash.hpp"
 #include "wire/user_code.hpp"
@@ -67,6 +68,7 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   generation_ = generation;
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
+  step_counts_.clear();
 }
 
 void WorkerAccess::set_cache_epoch(std::uint64_t cache_epoch) {
@@ -177,15 +179,39 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
   if (!is_set_up && complete_from_pages(*call)) {
     return;
   }
-  if (is_set_up) {
-    call->set_up_step = ++set_up_step_count_;
-  } else if (proposer_) {
+  if (!is_set_up && proposer_) {
     track_provisional_value(*call);
     track_uncommitted_update(*call);
   }
   const std::size_t argument_bytes = call->argument.size();
-  gateway_->submit_call(generation_, call);
+  is_set_up ? submit_set_up_call(call) : gateway_->submit_call(generation_, call);
   limit_pending_calls(call, argument_bytes);
+}
+
+// R223: only the shard of a call has its record, so all executions first agree on each call at one shard.
+// Those agreements complete in order. Constants need none, since their content names them.
+void WorkerAccess::submit_set_up_call(const CallPointer& call) {
+  const Operation operation = make_operation(*call);
+  const std::uint64_t sequence = get_step_sequence(operation);
+  const CallStep step{.sequence_number = ++step_counts_[sequence], .call_number = ++set_up_step_count_};
+  call->set_up_step = step.pack_numbers();
+  if (sequence != 0) {
+    return gateway_->submit_call(generation_, call);
+  }
+  const std::uint64_t call_hash = hash_repeated_step(operation);
+  const CallPointer agreement = make_call({.address = make_address("steps", constant_registry_type)},
+                                          constant_registry_type, Opcode::agree_on_value, encode(call_hash));
+  agreement->set_up_step = call_agreement_step_base + step.sequence_number;
+  agreement->on_done = [gateway = gateway_, generation = generation_, call, call_hash](const Call& agreed) {
+    if (agreed.status != CallStatus::ok) {
+      complete_call(*call, agreed.status, agreed.result);
+    } else if (decode<std::uint64_t>(agreed.result) != call_hash) {
+      complete_call(*call, CallStatus::nondeterministic_set_up);
+    } else {
+      gateway->submit_call(generation, call);
+    }
+  };
+  gateway_->submit_call(generation_, agreement);
 }
 
 void WorkerAccess::limit_pending_calls(const CallPointer& call, std::size_t argument_bytes) {

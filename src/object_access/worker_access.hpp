@@ -72,6 +72,7 @@ class WorkerAccess : public ObjectAccess {
 
   /// Returns whether the node's pages have completed `call`.
   bool complete_from_pages(Call& call);
+  void submit_set_up_call(const CallPointer& call);
   void track_provisional_value(Call& call);
   void track_uncommitted_update(Call& call);
   /// Precedes every addition to `confirmations_`.
@@ -98,6 +99,7 @@ class WorkerAccess : public ObjectAccess {
   };
   std::optional<NextPublication> next_publication_;  ///< From its first update with an UpdateOrigin on.
   std::uint64_t set_up_step_count_ = 0;
+  std::map<std::uint64_t, std::uint64_t> step_counts_;  ///< By get_step_sequence().
   std::uint64_t wait_ns_ = 0;
   boost::unordered_flat_map<ObjectAddress, std::shared_ptr<WorkerBound>, AddressHash> bounds_;
   std::optional<ConstantCollector> constant_collector_;

@@ -18,7 +18,7 @@ class ChangeStamps {
  public:
   struct Stamps {
     SnapshotId value = 0;
-    SnapshotId existence = 0;  ///< Of the latest creation or destruction.
+    SnapshotId existence = 0;  ///< Of the latest creation, destruction or step of set-up code.
   };
 
   /// False before the shard's first capture in this run. Its barrier covers the changes up to then.

@@ -15,15 +15,17 @@
 // update, 6 for a read of it, 8 for the operand bytes that a large accumulator accepts before its size is
 // checked, 10 for the deferred updates that wait to go to the object's chosen home, 12 for its listed
 // uncommitted updates, 16 for the summaries of further ones, 14 for the list of clients whose calls on it are
-// refused, and the odd id of its table or constant for an entry.
+// refused, 18 for the mark of an update whose task `finish` has abandoned, and the odd id of its table or
+// constant for an entry.
 //
 // Listed updates are a sequence of: the hash of the task and the update, the id of the publication that
 // confirms it, its proposer, opcode (32), operand (bytes). The summaries are a list of: opcode (32), count,
 // extreme operand (bytes).
 //
-// The state of a set-up step is its status and its result (bytes), followed by the leading 16 bits of its
-// object's id unless the step is for all shards or from an earlier release. With the status `reply_full`, the
-// result is the hash of a further record of group 2, which has the real status and result.
+// The id of a set-up step is a hash of its number (set_up_step.hpp). Its state is its status and its result
+// (bytes), followed by the leading 16 bits of its object's id unless the step is for all shards or from an
+// earlier release. With the status `reply_full`, the result is the hash of a further record of group 2, which
+// has the real status and result.
 //
 // A type id is a hash of the type's identity. Type 1 holds a chosen home's index. An id with the bit of value
 // 2 is from version 1, covers only the structure of the encoding, and matches each id with the same upper 32
@@ -149,7 +151,9 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
   } else if (request.kind == ObjectRequest::Kind::release_set_up_steps) {
     released_phase_index_ = request.phase_index;
   }
+  const bool may_store_marks = request.kind == ObjectRequest::Kind::in_session && !request.client;
   execution_ = execute_request(std::move(request));
+  marking_ticket_ = may_store_marks ? strand_.get_last_ticket() : marking_ticket_;
 }
 
 ObjectMachine::Result<Execution> ObjectMachine::execute_request(ObjectRequest request) {

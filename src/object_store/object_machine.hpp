@@ -78,7 +78,10 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_kept_records() const { return shared_->has_kept_records; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
-  [[nodiscard]] bool has_marks() const { return shared_->has_marks; }
+  /// Also true while a request of a task is pending.
+  [[nodiscard]] bool has_marks() const {
+    return !strand_.has_finished(marking_ticket_) || shared_->has_marks;
+  }
   /// False once a `release_set_up_steps` command for `phase_index` is pending.
   [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
     return std::max(shared_->large_set_up_phase_index.load(), released_phase_index_) < phase_index;
@@ -125,6 +128,7 @@ class ObjectMachine final : public ShardMachine {
   mutable Strand strand_;  ///< A capture is an operation too.
   Result<Execution> execution_;
   std::uint64_t released_phase_index_ = 0;
+  Strand::Ticket marking_ticket_ = 0;  ///< Of the latest request that may store a mark.
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };

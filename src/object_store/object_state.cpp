@@ -197,11 +197,16 @@ Execution ObjectState::make_execution(const ObjectRequest& request, std::optiona
 }
 
 bool ObjectState::replay_record(const ClientLogRecord& record, SnapshotId snapshot) {
-  if (record.number != log_.get_record_count() + 1 || record.barrier > snapshot) {
+  if (record.number <= log_.get_record_count() || record.barrier > snapshot) {
     return true;
   }
+  Decoder decoder(record.payload.get_view());
+  const auto request = decoder.read<LoggedRequest>();
+  if (record.number != log_.get_record_count() + 1) {
+    // A gap is harmless unless the missing record was durable.
+    return decoder.get_remainder().empty() || decoder.read<std::uint64_t>() <= log_.get_record_count();
+  }
   log_.set_record_count(record.number);
-  const auto request = decode<LoggedRequest>(record.payload.get_view());
   Session& session = sessions_[request.session];
   session.idle_interval_count = 0;
   release_replies(session, request.lowest_outstanding);

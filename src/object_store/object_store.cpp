@@ -97,6 +97,20 @@ const ObjectAddress& get_display_address() {
   return address;
 }
 
+/// Whether the process cannot allocate the memory of the largest object's decoded copies.
+bool is_memory_exhausted() {
+  void* const memory = ::operator new(8 * max_object_size, std::nothrow);
+  const bool has_failed = memory == nullptr;
+  ::operator delete(memory);
+  return has_failed;
+}
+
+bool is_registered(Opcode opcode) {
+  return opcode >= Opcode::describe;
+}
+
+}  // namespace
+
 bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   const RegisteredOperation* const encode_key =
       left == right ? nullptr : find_operation(type, Opcode::encode_key);
@@ -114,20 +128,6 @@ bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   }
   return left_key == right_key;
 }
-
-/// Whether the process cannot allocate the memory of the largest object's decoded copies.
-bool is_memory_exhausted() {
-  void* const memory = ::operator new(8 * max_object_size, std::nothrow);
-  const bool has_failed = memory == nullptr;
-  ::operator delete(memory);
-  return has_failed;
-}
-
-bool is_registered(Opcode opcode) {
-  return opcode >= Opcode::describe;
-}
-
-}  // namespace
 
 ObjectStore::~ObjectStore() {
   if (!groups_.empty()) {
@@ -226,6 +226,7 @@ bool ObjectStore::is_brief_operation(const Operation& operation) const {
     case Opcode::destroy:
     case Opcode::bind:
     case Opcode::resume_calls:
+    case Opcode::agree_on_value:
       break;
     case Opcode::compare_exchange:
       if (find_operation(operation.type, Opcode::encode_key) != nullptr) {
@@ -361,6 +362,10 @@ void ObjectStore::copy_for_trial(const Operation& operation, ObjectStore& target
                           find_object({.address = operation.key.address, .group = budget_group});
   if (const std::optional<StoredObject> object = find_object(operation.key); object && !is_decoded) {
     target.put_object(operation.key, object->type, object->state);
+    if (const auto entry = accumulators_.find(remove_home(operation.key.address));
+        entry != accumulators_.end()) {
+      target.accumulators_[entry->first].operands = entry->second.operands;
+    }
   }
 }
 
@@ -452,7 +457,7 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   const BytesView state = object != nullptr ? object->state : BytesView();
   const bool is_update =
       registered->run_function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_);
-  if (operation.opcode >= Opcode::first_user_opcode && result_.size() > max_result_size) {
+  if (needs_trial(operation.opcode) && result_.size() > max_result_size) {
     Bytes().swap(result_);
     return {CallStatus::too_large};
   }

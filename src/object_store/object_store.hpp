@@ -19,6 +19,9 @@ namespace lifeline::detail {
 /// Frees a large structure away from the network thread. May be empty.
 using Disposer = std::function<void(std::shared_ptr<void>)>;
 
+/// Compares the values if this program has Opcode::encode_key for `type`, and otherwise the bytes.
+bool are_states_equal(TypeId type, BytesView left, BytesView right);
+
 /// The objects of one shard, and the deterministic execution of operations on them.
 class ObjectStore {
  public:
@@ -94,7 +97,8 @@ class ObjectStore {
   /// remains, the task that stored the value was rolled back (R28).
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
-  /// Whether a value is provisional. After erase_marks(), all of them count as confirmed.
+  /// Whether a value is provisional. After erase_marks(), a read of one is no error. Cached bounds go on
+  /// ignoring it, because the result of its task may be discarded.
   [[nodiscard]] bool has_marks() const { return has_objects(mark_group); }
   void erase_marks();
 
@@ -147,12 +151,16 @@ class ObjectStore {
   static constexpr std::uint64_t refused_client_group =
       14;  ///< For each object, a vector of ClientId (R221).
 
+  /// Replaces `mark_group` for the marks of `abandoned_proposer`.
+  static constexpr std::uint64_t abandoned_mark_group = 18;
+
   static bool is_table_group(std::uint64_t group) { return group % 2 == 1; }
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);
   static ObjectKey make_shared_record_key(std::uint64_t record_hash);
-  static std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument);
+  /// Returns the key of the record of a step, and the hash that the record has as its type.
+  [[nodiscard]] std::pair<ObjectKey, std::uint64_t> identify_step(const Operation& operation) const;
   static ObjectTable select_set_up_steps(const ObjectTable& steps, HashRange range);
   /// May store a shared record, to which the returned one refers.
   Bytes make_step_record(const Operation& operation, OperationResult result);

@@ -1,21 +1,23 @@
-// The part of ObjectStore that tracks provisional updates. Marks are objects of two hidden groups, so
+// The part of ObjectStore that tracks provisional updates. Marks are objects of hidden groups, so
 // captures and snapshots hold them.
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "object_store/object_store.hpp"
+#include "object_store/set_up_step.hpp"
 
 namespace lifeline::detail {
 
 std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& address) const {
-  const std::optional<StoredObject> mark = find_object({.address = address, .group = mark_group});
+  std::optional<StoredObject> mark = find_object({.address = address, .group = mark_group});
+  mark = mark ? mark : find_object({.address = address, .group = abandoned_mark_group});
   return !mark ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state));
 }
 
 CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
   const std::optional<ProvisionalMark> mark = key.group == 0 ? find_mark(key.address) : std::nullopt;
-  if (!mark) {
+  if (!mark || mark->proposer == abandoned_proposer) {
     return CallStatus::ok;
   }
   return mark->proposer == version_1_proposer ? CallStatus::version_1_provisional
@@ -23,15 +25,17 @@ CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
 }
 
 void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
-  put_object({.address = address, .group = mark_group}, 0, encode(mark));
+  const bool is_abandoned = mark.proposer == abandoned_proposer;
+  remove_object({.address = address, .group = is_abandoned ? mark_group : abandoned_mark_group});
+  put_object({.address = address, .group = is_abandoned ? abandoned_mark_group : mark_group}, 0,
+             encode(mark));
   announce_if_watched(address);
 }
 
 void ObjectStore::erase_mark(const ObjectAddress& address) {
-  for (const std::uint64_t group : {mark_group, provisional_read_group}) {
-    if (!remove_object({.address = address, .group = group})) {
-      return;
-    }
+  if (remove_object({.address = address, .group = mark_group}) ||
+      remove_object({.address = address, .group = abandoned_mark_group})) {
+    remove_object({.address = address, .group = provisional_read_group});
     announce_if_watched(address);
   }
 }
@@ -44,7 +48,12 @@ void ObjectStore::erase_marks() {
     });
   }
   for (const ObjectAddress& address : addresses) {
+    ProvisionalMark mark = find_mark(address).value();
     erase_mark(address);
+    if (is_record_type(resolve_layout_id(find_object({.address = address}).value().type))) {
+      mark.proposer = abandoned_proposer;
+      store_mark(address, mark);
+    }
   }
 }
 
@@ -110,7 +119,7 @@ void ObjectStore::confirm_value(const Operation& operation) {
 
 void ObjectStore::note_provisional_read(const Operation& operation) {
   const auto read = decode<ProvisionalRead>(operation.argument);
-  if (find_mark(operation.key.address) &&
+  if (get_read_status(operation.key) != CallStatus::ok &&
       get_value_key(operation.type, find_object(operation.key).value().state) == read.value_key) {
     put_object({.address = operation.key.address, .group = provisional_read_group}, 0, read.object_name);
   }

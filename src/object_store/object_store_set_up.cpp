@@ -10,6 +10,7 @@
 // exhaust all replicas.
 #include "membership/messenger.hpp"
 #include "object_store/object_store.hpp"
+#include "object_store/set_up_step.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -25,7 +26,7 @@ constexpr std::size_t max_unshared_size = 256;
 
 }  // namespace
 
-std::uint64_t ObjectStore::hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument) {
+std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument) {
   return mix_hash(mix_hash(hash_bytes(argument), address.id_high), to_number(opcode));
 }
 
@@ -37,9 +38,24 @@ ObjectKey ObjectStore::make_shared_record_key(std::uint64_t record_hash) {
   return {.address = make_address(encode(CallStatus::reply_full, record_hash)), .group = set_up_group};
 }
 
+std::pair<ObjectKey, std::uint64_t> ObjectStore::identify_step(const Operation& operation) const {
+  const std::optional<CallStep> step = CallStep::unpack_numbers(operation.set_up_step);
+  if (!step) {
+    return {make_step_key(operation.set_up_step), hash_repeated_step(operation)};
+  }
+  if (const ObjectKey earlier_release_key = make_step_key(step->call_number);
+      find_object(earlier_release_key)) {
+    return {earlier_release_key,
+            hash_set_up_step(operation.key.address, operation.opcode, operation.argument)};
+  }
+  return {{.address = make_address(encode(step->sequence_number, get_step_sequence(operation))),
+           .group = set_up_group},
+          hash_repeated_step(operation)};
+}
+
 bool ObjectStore::is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const {
   return phase_index > summary_.set_up_phase_index ||
-         (phase_index == summary_.set_up_phase_index && !find_object(make_step_key(operation.set_up_step)));
+         (phase_index == summary_.set_up_phase_index && !find_object(identify_step(operation).first));
 }
 
 OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
@@ -47,17 +63,20 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
     return {CallStatus::cancelled};
   }
   advance_set_up_phase(phase_index);
-  const ObjectKey step = make_step_key(operation.set_up_step);
-  const std::uint64_t operation_hash =
-      hash_set_up_step(operation.key.address, operation.opcode,
-                       operation.opcode == Opcode::agree_on_value ? BytesView() : operation.argument);
+  const auto [step, operation_hash] = identify_step(operation);
   if (const std::optional<StoredObject> record = find_object(step)) {
     return record->type == operation_hash ? read_set_up_result(record->state)
                                           : OperationResult{CallStatus::nondeterministic_set_up};
   }
   const OperationResult result = execute_operation(operation);
-  if (result.status != CallStatus::has_home) {
-    put_object(step, operation_hash, make_step_record(operation, result));
+  if (result.status == CallStatus::has_home) {
+    return result;
+  }
+  put_object(step, operation_hash, make_step_record(operation, result));
+  // R201: without its record, a restart executes the step again after the logged requests. It may then have
+  // an effect, or a result that leads to one, although it had none now.
+  if (const std::optional<ObjectKey> stamped_key = find_stamped_key(operation.key)) {
+    stamps_.record_change(*stamped_key, true);
   }
   return result;
 }

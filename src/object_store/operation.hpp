@@ -59,9 +59,9 @@ struct OperationResult {
 
 inline constexpr OperationResult allocation_failure{CallStatus::operation_failed, "std::bad_alloc"};
 
-/// Whether an update with `opcode` runs the user's code on an operand of its caller.
+/// Whether an operation with `opcode` runs the user's code, which may need any amount of memory.
 inline bool needs_trial(Opcode opcode) {
-  return opcode == Opcode::combine || opcode >= Opcode::first_user_opcode;
+  return opcode == Opcode::combine || opcode == Opcode::describe || opcode >= Opcode::first_user_opcode;
 }
 
 /// Whether every shard executes an operation with `opcode`.

@@ -23,6 +23,9 @@ struct Proposer {
 /// Stands for the tasks of a snapshot of version 1, which has no marks. It is always rolled back.
 inline constexpr Proposer version_1_proposer{.term = 1};
 
+/// Stands for the tasks whose results `finish` has discarded. It is always rolled back.
+inline constexpr Proposer abandoned_proposer{.term = 2};
+
 using ProposerPredicate = std::function<bool(const Proposer&)>;
 
 /// States that no task that has stored an object's value has committed yet. It outlasts its round, because

@@ -57,12 +57,13 @@ ClientLogRecord ShardLog::append_request(const LogContext& context, const Logged
   snapshots_.barrier = get_barrier(context);
   required_snapshot = std::max(required_snapshot, get_required_snapshot(context, request.session));
   snapshots_.required_by_session[request.session] = required_snapshot;
-  return kept_records_.emplace_back(ClientLogRecord{.shard = context.shard,
-                                                    .number = ++record_count_,
-                                                    .covering_snapshot = context.next_snapshot,
-                                                    .barrier = snapshots_.barrier,
-                                                    .required_snapshot = required_snapshot,
-                                                    .payload = SharedBytes(encode(request))});
+  return kept_records_.emplace_back(
+      ClientLogRecord{.shard = context.shard,
+                      .number = ++record_count_,
+                      .covering_snapshot = context.next_snapshot,
+                      .barrier = snapshots_.barrier,
+                      .required_snapshot = required_snapshot,
+                      .payload = SharedBytes(encode(request, context.durable_number))});
 }
 
 SnapshotId ShardLog::get_required_snapshot(const LogContext& context, SessionId session) const {

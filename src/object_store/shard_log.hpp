@@ -17,7 +17,8 @@ struct BatchExtent {
   bool is_last_result_kept = true;
 };
 
-/// The payload of a ClientLogRecord. Log files store this.
+/// The payload of a ClientLogRecord is this and, after release 0.4.0, LogContext::durable_number. Log files
+/// store it.
 struct LoggedRequest {
   SessionId session = 0;
   ClientId client_id = 0;

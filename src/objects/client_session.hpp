@@ -47,6 +47,8 @@ class ClientSession final : private RequestSender {
   [[nodiscard]] Time get_silence_start() const { return silence_start_; }
   [[nodiscard]] bool has_reached_job() const { return run_id_ != RunId::none; }
   [[nodiscard]] bool is_idle() const { return router_.is_idle(); }
+  [[nodiscard]] bool is_monitor() const { return is_monitor_; }
+  [[nodiscard]] std::uint64_t get_result_count() const { return router_.get_result_count(); }
 
  private:
   struct StalledPrimary {

@@ -144,6 +144,9 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   if (!is_client &&
       (request.phase_index != view.phase.index || view.find_member(requester.node) == nullptr)) {
     context_.trace_branch("rolled_back_request_dropped");
+  } else if (!is_client && view.is_round_finished && request.kind == ObjectRequest::Kind::in_session) {
+    // R243: the last wave may have passed, and nothing would then confirm a provisional value.
+    context_.trace_branch("abandoned_request_dropped");
   } else if (request.shard_index < table_.routes.size() &&
              table_.routes[request.shard_index].primary == context_.get_self()) {
     Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
@@ -349,8 +352,8 @@ void HomeService::expire_sessions() {
   const Duration interval = context_.get_settings().lease * expiry_interval_lease_count;
   expiry_time_ = context_.schedule_after(interval);
   // A client cannot renew its session while its requests wait, or the reply that opens the session does.
-  const bool are_clients_waiting =
-      log_writer_.is_congested() || reply_gate_.has_reply_since(context_.get_time() - interval);
+  const bool are_clients_waiting = are_clients_held_ || log_writer_.is_congested() ||
+                                   reply_gate_.has_reply_since(context_.get_time() - interval);
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= make_term(expiry_epoch_);

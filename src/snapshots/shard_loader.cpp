@@ -116,7 +116,8 @@ void ShardLoader::finish_load() {
   if (*mismatch_count_ > 0) {
     const std::string cause = fmt::format(
         "gives other results for {} logged requests than their clients may have received (replay_mismatch). "
-        "An operation of an object is not deterministic, or its code has changed",
+        "An operation of an object is not deterministic, its code has changed, or a client log (run-N/log-*) "
+        "was replaced by an older copy",
         *mismatch_count_);
     if (!context_.get_view().restored_snapshot.is_loss_accepted) {
       return fail_load(RunState::failed, cause + ". `lifeline restart` accepts the new results");

@@ -1,5 +1,7 @@
 """Shared objects in tasks, set-up code and clients."""
 
+import multiprocessing
+
 import numpy
 import pytest
 
@@ -104,6 +106,28 @@ def test_cache_keeps_the_entries_of_a_worker(cache_type):
 def test_invalid_operation_of_a_task_raises(operation, error_type, message):
     with pytest.raises(error_type, match=message):
         lifeline.run(Calls(lambda _, context: operation(context)))
+
+
+def test_forked_children_update_through_the_inherited_client(tmp_path):
+    get_throttle_path().touch()
+    job = lifeline.submit(Leaves(14), job_dir=tmp_path / "job", workers=1)
+    client, register = job.connect(), lifeline.Register("x")
+    register.create(client, 0)
+
+    def increment_register():
+        for _ in range(10):
+            register.fetch_add(client, 1)
+
+    children = [multiprocessing.get_context("fork").Process(target=increment_register) for _ in range(4)]
+    for child in children:
+        child.start()
+    increment_register()
+    for child in children:
+        child.join(60)
+        child.kill()
+    assert [child.exitcode for child in children] == [0] * 4 and register.read(client) == 50
+    get_throttle_path().unlink()
+    job.wait(60)
 
 
 def test_client_shares_objects_with_the_job(tmp_path):

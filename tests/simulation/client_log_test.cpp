@@ -1,6 +1,7 @@
 // The named scenarios of rules R92 and R200 to R207: no restart takes back a reply to a client.
 #include "client_scenario.hpp"
 #include "faults/random_faults.hpp"
+#include "lifeline/top_k.hpp"
 #include "random_simulation.hpp"
 #include "replication/messages.hpp"
 #include "topology/topology.hpp"
@@ -45,7 +46,20 @@ class ClientLogs : public ClientScenario {
     run_job_call(make_integer_call(0, Opcode::write, encode(5L)));
   }
 
+  /// Each run has a new execution of the set-up code.
+  CallStatus run_set_up_call(const CallPointer& call) {
+    if (!set_up_access_) {
+      set_up_access_.emplace(get_coordinator().get_objects().get_gateway());
+      set_up_access_->begin_phase({.index = get_view().phase.index});
+    }
+    set_up_access_->start_call(call, true);
+    wait_until([&] { return call->is_done != 0; });
+    EXPECT_TRUE(call->status == CallStatus::ok || call->status == CallStatus::not_found);
+    return call->status;
+  }
+
   void kill_all_and_restart(DiskConditions disk = {}) {
+    set_up_access_.reset();
     get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
     get_disk() = disk;
     start_nodes(3);
@@ -93,6 +107,7 @@ class ClientLogs : public ClientScenario {
 
  private:
   std::deque<ModelClient> other_clients_;
+  std::optional<WorkerAccess> set_up_access_;
 };
 
 TEST_P(ClientLogs, R200KillOfAllNodesKeepsEveryAcknowledgedUpdate) {
@@ -186,6 +201,71 @@ TEST_P(ClientLogs, R201CreationAwaitsTheDestructionByTheJob) {
   EXPECT_EQ(creation->status, CallStatus::already_exists);
 }
 
+TEST_P(ClientLogs, R201RepeatedSetUpStepWithoutAnEffectUndoesNoUpdate) {
+  require_operations<Accumulator<std::int64_t>, std::int64_t, CombineOperation<std::int64_t>>();
+  const auto make_sum_call = [](std::size_t index, Opcode opcode, Bytes argument = {}) {
+    return make_call({.address = make_address(encode(index))}, get_type_id<Accumulator<std::int64_t>>(),
+                     opcode, std::move(argument));
+  };
+  // Each resets the object with its index. The first three are registers, and the others accumulators.
+  const std::vector<std::function<void()>> resets{
+      [&] { run_set_up_call(make_integer_call(0, Opcode::write, encode(0L))); },
+      [&] { run_set_up_call(make_integer_call(1, Opcode::update_min, encode(0L))); },
+      [&] { run_set_up_call(make_integer_call(2, Opcode::compare_exchange, encode(encode(7L), 0L))); },
+      [&] { run_set_up_call(make_sum_call(3, Opcode::destroy)); },
+      [&] {
+        if (run_set_up_call(make_sum_call(4, Opcode::read)) == CallStatus::ok) {
+          run_set_up_call(make_sum_call(4, Opcode::destroy));
+        }
+      }};
+  start_single_shard(3, 600s);
+  run_call(1, Opcode::create, encode(0L));
+  run_call(2, Opcode::create, encode(0L));
+  for (std::size_t index = 0; index < resets.size(); ++index) {
+    resets[index]();
+    const CallPointer update = index < 3 ? make_integer_call(index, Opcode::write, encode(7L))
+                                         : make_sum_call(index, Opcode::combine, encode(7L));
+    get_objects().get_client().submit_call(update);
+    wait_for_result(update);
+    kill_all_and_restart();
+    for (const auto& reset : std::span(resets).first(index + 1)) {
+      reset();
+    }
+    const CallPointer read = make_call(update->key, update->type, Opcode::read);
+    get_objects().get_client().submit_call(read);
+    EXPECT_EQ(wait_for_result(read), encode(7L)) << "object " << index;
+  }
+}
+
+TEST_P(ClientLogs, ReadsOfALargeTopKLeaveItsReplicasAndItsReplayEqual) {
+  using Item = std::pair<int, int>;
+  struct ByScore {
+    bool operator()(const Item& left, const Item& right) const { return left.first > right.first; }
+  };
+  using Top = TopK<Item, 1100, ByScore>;
+  const GlobalRef<Accumulator<Top>> top("top");
+  start_single_shard(3);
+  AsyncCaller client(get_objects().get_client());
+  AsyncCaller task(get_coordinator());
+  for (int count = 0; count < 20; ++count) {
+    Top operand;
+    for (int index = 0; index < 150; ++index) {
+      operand.add({index % 3, (150 * count) + index});
+    }
+    std::ignore = top.add_async(client, operand);
+    wait_until([&] { return client.count_acknowledged_calls() > count; });
+    std::ignore = top.read_async(task);
+    wait_until([&] { return task.count_acknowledged_calls() > count; });
+  }
+  const auto first_read = top.read_async(client);
+  wait_until([&] { return first_read.is_ready(); });
+  get_objects().check_replica_agreement(get_view());
+  kill_all_and_restart();
+  const auto second_read = top.read_async(client);
+  wait_until([&] { return second_read.is_ready(); });
+  EXPECT_TRUE(second_read.get_result() == first_read.get_result());
+}
+
 TEST_P(ClientLogs, R201WriteAwaitsASnapshotOfItsRound) {
   get_settings().workload.phase_task_counts = {20'000, 400'000};
   start_nodes(3);
@@ -248,6 +328,28 @@ TEST_P(ClientLogs, R202NoNameIsBoundToAHomeThatTheSnapshotLacks) {
   wait_for_result(creation);
   EXPECT_EQ(wait_for_result(increment), encode(7L));
   EXPECT_EQ(make_routing_table(get_view(), 1).home_shard_indices.size(), 1U);
+}
+
+TEST_P(ClientLogs, R86ReferenceFromAnEarlierRunLeadsToTheObjectOfItsName) {
+  using Sum = GlobalRef<Accumulator<std::int64_t>>;
+  const auto wait_for_future = [this](const auto& future) {
+    wait_until([&] { return future.is_ready(); });
+    return future.get_result();
+  };
+  start_single_shard(3);
+  get_disk().fails_shard_writes = true;
+  std::vector<Sum> references;
+  for (const std::uint32_t node : {1U, 2U}) {
+    AsyncCaller task(get_coordinator());
+    references.push_back(wait_for_future(Sum("sum", node).create_async(task, 0, Home{node})));
+  }
+  kill_all_and_restart();
+  AsyncCaller task(get_coordinator());
+  wait_for_future(Sum("other").create_async(task, 0, Home{3}));  // This run has no second home.
+  for (const std::uint32_t node : {1U, 2U}) {
+    wait_for_future(references.at(node - 1).add_async(task, 5));
+    EXPECT_EQ(wait_for_future(Sum("sum", node).read_async(task)), 5);
+  }
 }
 
 TEST_P(ClientLogs, R203NewPrimaryWritesTheUnsyncedRecordsBeforeItAnswersARetry) {

@@ -110,6 +110,26 @@ TEST_P(ClientWaits, SessionWhoseOpeningWaitsForTheDiskDoesNotExpire) {
   wait_for_result(creation);
 }
 
+TEST_P(ClientWaits, SessionDoesNotExpireWhileAShardIsUnloaded) {
+  get_settings().job.lease = 200ms;
+  start_run(1, 600s);
+  create_counters();
+  save_snapshot();
+  get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
+  std::vector<CallPointer> calls;
+  for (std::size_t index = 0; index < counter_count; ++index) {
+    calls.push_back(start_call(index, Opcode::fetch_add, encode(1L)));
+  }
+  get_disk().bytes_per_second = 40;
+  start_nodes(1);
+  wait_until([&] { return !get_view().has_unloaded_shard(); }, 600s);
+  ASSERT_GT(get_cluster().get_time(), 200 * get_settings().job.lease);
+  get_disk() = {};
+  for (const CallPointer& call : calls) {
+    EXPECT_EQ(wait_for_result(call), encode(1L));
+  }
+}
+
 TEST_P(ClientWaits, SnapshotsForWaitingClientsRunForAtMostHalfOfTheTime) {
   start_run(3, 60s);
   get_disk().bytes_per_second = 1e4;

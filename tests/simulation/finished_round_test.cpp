@@ -1,5 +1,6 @@
 // R243: a task's `finish` ends its round, which would otherwise take an hour. ShardChecker verifies that
 // tasks are dropped only after the finish has committed, also in snapshots.
+#include "object_store/object_machine.hpp"
 #include "scenario.hpp"
 #include "tasks/task_machine.hpp"
 
@@ -48,6 +49,34 @@ TEST_P(FinishRules, UncommittedFinishDropsNoTask) {
   EXPECT_FALSE(get_view().is_round_finished);
   get_faults().crash_processes({find_finisher()}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(FinishRules, UpdatesOfAbandonedTasksLeaveNoProvisionalValue) {
+  get_settings().job.object_shard_count = 1;
+  start_nodes(6);
+  Process& process = *get_non_voters().back();
+  WorkerAccess task(process.get_objects().get_gateway());
+  task.begin_phase({.index = get_view().phase.index});
+  std::vector<CallPointer> calls;
+  for (std::int64_t value = 0; !get_view().has_ended(); ++value) {
+    ASSERT_LT(get_cluster().get_time(), 20s);
+    task.start_call(
+        calls.emplace_back(make_call({.address = make_address("record")}, get_type_id<ModelRecord>(),
+                                     Opcode::combine, encode(ModelRecord{value, value}))),
+        false);
+    get_cluster().run_for(200us);
+  }
+  EXPECT_EQ(calls.front()->is_done, 1U);
+  const ShardConfig& shard = *std::ranges::find(get_view().shards, ShardKind::objects, &ShardConfig::kind);
+  Process& home = get_cluster().get_process(shard.get_primary());
+  home.get_executor().run_jobs();
+  EXPECT_FALSE(dynamic_cast<ObjectMachine&>(home.get_node().get_replicas().at(shard.id)->get_machine())
+                   .get_state()
+                   .get_store()
+                   .has_marks());
+  for (const CallPointer& call : calls) {
+    call->on_provisional = nullptr;  // It refers to `task`.
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FinishRules, get_scenario_seeds());

@@ -119,6 +119,29 @@ class UncommittedUpdate : public ClientScenario {
   std::optional<NamedTaskAccess> task_;
 };
 
+TEST_P(UncommittedUpdate, R221CreationWithAHomeFollowsARefusedUpdate) {
+  run_task_call(make_integer_call(1, Opcode::update_min, encode(3L)));
+  const CallPointer write = start_call(1, Opcode::write, encode(100L));
+  const CallPointer creation = start_call(1, Opcode::create, encode(0L), get_view().members.at(1).id);
+  const CallPointer read = start_call(1, Opcode::read);
+  EXPECT_TRUE(is_waiting(write));
+  commit_task();
+  EXPECT_EQ(wait_for_result(read), encode(100L));
+  EXPECT_EQ(creation->status, CallStatus::already_exists);
+}
+
+TEST_P(UncommittedUpdate, R220CommitReleasesTheUpdateOfATaskThatWasRolledBackRepeatedly) {
+  for (int count = 0; count < 3; ++count) {
+    run_task_update(Opcode::update_min, 3);
+    roll_back_task();
+  }
+  run_task_update(Opcode::update_min, 3);
+  const CallPointer write = start_call(0, Opcode::write, encode(100L));
+  EXPECT_TRUE(is_waiting(write));
+  commit_task();
+  wait_for_result(write);
+}
+
 TEST_P(UncommittedUpdate, R220EachConflictingUpdateWaitsForTheCommit) {
   for (const auto& [task_opcode, opposite_opcode, sign] :
        {std::tuple(Opcode::update_min, Opcode::update_max, 1L),

@@ -157,7 +157,7 @@ class ObjectRef : public NamedRef {
   template <typename Key>
   ObjectRef(std::string_view name, const Key& key) : NamedRef(make_keyed_name<Kind>(name, key)) {}
 
-  /// Creates the object unless it exists, and returns a reference that leads to its home directly.
+  /// Creates the object unless it exists, and returns a reference to it.
   Ref create(Caller caller, ExactParameter<State> state,
              Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
     return create_async(caller, state, home).get_result();
@@ -174,7 +174,9 @@ class ObjectRef : public NamedRef {
         get_call_result(completed);
       }
       Ref reference;
-      reference.set_address(completed.key.address);
+      // R86: the reference may outlive the run, and the index of a home does not.
+      reference.set_address(
+          {.id_high = completed.key.address.id_high, .id_low = completed.key.address.id_low});
       return reference;
     });
   }

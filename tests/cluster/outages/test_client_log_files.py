@@ -87,6 +87,27 @@ def test_backup_that_is_extracted_over_the_job_takes_back_no_reply_of_a_later_ru
     resume_and_finish(gated_job)
 
 
+@pytest.mark.parametrize("restored_files", ["run-1/log-*", "run-1/log-*-*"])
+def test_logs_from_a_backup_are_refused_beside_a_newer_log(cluster, gated_job, restored_files):
+    nodes = gated_job.start_job(1)
+    gated_job.update_client_registers()
+    backup = {path: path.read_bytes() for path in cluster.job_directory.glob(restored_files)}
+    for value in (1, 2):
+        for name in gated_job.expected_values:
+            gated_job.update_register(name, "write", {"value": value}, value)
+        nodes += gated_job.start_nodes(value % 2)
+        cluster.wait_for_stable_members(nodes)
+        cluster.wait_for_status(
+            lambda status: all(node["object_count"] for node in status["nodes"]), "objects on each node"
+        )
+    cluster.kill_nodes(nodes)
+    for path, contents in backup.items():
+        path.write_bytes(contents)
+    (node,) = gated_job.start_nodes(1)
+    node.assert_exit_code(1)
+    assert "older copy" in node.read_stderr() and "`lifeline restart`" in node.read_stderr()
+
+
 def test_restart_from_the_root_discards_the_logs(cluster, killed_job, start_client):
     cluster.run_tool("restart", "--from-root", "--timeout-s", 0.1).assert_exit_code(0)
     cluster.wait_for_members(killed_job.start_nodes(1))

@@ -46,6 +46,23 @@ TEST_F(ChosenHomes, NewRunKeepsARedirectedCallBeforeALaterOne) {
   EXPECT_EQ(read_counter(), 2);
 }
 
+TEST_F(ChosenHomes, CallsKeepTheirOrderWhileTheFirstRoutesArrive) {
+  for (const bool has_pool : {true, false}) {
+    restart_shards();
+    create_counter(0, 2);
+    Sender& client = add_sender();
+    const RoutingTable table = client.router.get_routes();
+    client.router.set_routes({});
+    client.start_call(make_counter_call(Opcode::write, 1));
+    client.router.begin_run(has_pool ? table : RoutingTable());
+    const CallPointer read = client.start_call(make_counter_call(Opcode::read));
+    client.router.set_routes(table);
+    client.wait_for_call(client.start_call(make_counter_call(Opcode::write, 2)));
+    EXPECT_EQ(decode_call_result<std::int64_t>(*client.wait_for_call(read)), 1);
+    EXPECT_EQ(read_counter(), 2);
+  }
+}
+
 TEST_F(ChosenHomes, EqualReferencesKeepTheOrderOfAClientAndOfSetUpCode) {
   create_counter(0, 2);
   for (const bool is_client : {true, false}) {

@@ -214,6 +214,42 @@ TEST_F(ShardLogTest, LargeAccumulatorIsStampedByTheAddsOfTasksAndNotByItsEncodin
   EXPECT_EQ(find_snapshot_of_read(histogram), 3);
 }
 
+TEST_F(ShardLogTest, StepThatDestroysATableStampsItOnAShardWithoutEntries) {
+  const CallPointer destruction = make_call(make_entry_key(make_address("table"), {}),
+                                            get_type_id<Table<int, int>>(), Opcode::destroy_group);
+  destruction->set_up_step = 1;
+  job_.start_call(destruction, true);
+  const GlobalRef<Table<int, int>> table("table");
+  EXPECT_EQ(
+      find_awaited_snapshot([&](SessionCaller& client) { std::ignore = table.get_or_insert(client, 1, 1); }),
+      2);
+}
+
+TEST_F(ShardLogTest, ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirmsIt) {
+  using Best = MaximumRecord<std::int64_t>;
+  const GlobalRef<Best> best("best");
+  const auto execute = [&](Opcode opcode, BytesView argument) {
+    const OperationResult result = shard_.state->get_store().execute_operation(
+        {{.key = {.address = make_address("best")}, .type = get_type_id<Best>(), .opcode = opcode},
+         argument});
+    return std::pair(result.status, Bytes(result.bytes));
+  };
+  const auto expect_bound = [&](std::int64_t expected_value) {
+    EXPECT_EQ(decode<Best>(execute(Opcode::watch, encode(Best{})).second).value, expected_value);
+    EXPECT_EQ(execute(Opcode::read, {}), std::pair(CallStatus::ok, encode(Best{100})));
+    EXPECT_FALSE(shard_.state->get_store().has_marks());
+  };
+  best.update(job_, 10);
+  execute(Opcode::provisional_update,
+          encode(ProvisionalUpdate{{.run_number = 1}, Opcode::combine, encode(Best{100})}));
+  shard_.state->execute_request({.kind = Kind::erase_marks});
+  expect_bound(10);
+  for (const std::int64_t value : {50, 100}) {
+    best.update(job_, value);
+    expect_bound(value);
+  }
+}
+
 TEST_F(ShardLogTest, ReplayHasTheAddsOfClientsAndNotThoseOfTasks) {
   sum_.add(client_, 1);
   sum_.add(job_, 10);
@@ -262,6 +298,43 @@ TEST_F(ShardLogTest, ReplaySkipsDuplicatesAndStopsAtAGap) {
   shard_.records.at(3) = shard_.records.at(2);  // The first record opens the session.
   EXPECT_EQ(restart_from(1), 0);
   EXPECT_EQ(integer_.read(job_), 11);
+}
+
+TEST_F(ShardLogTest, ReplayReportsAGapInTheRecordsThatWereDurable) {
+  for (int count = 0; count < 3; ++count) {
+    integer_.fetch_add(client_, 1);
+    shard_.context.durable_number = shard_.records.back().number;
+  }
+  shard_.records.erase(shard_.records.end() - 2);
+  EXPECT_EQ(restart_from(1), 1);
+}
+
+/// Its description is far larger than its encoding.
+struct Expansion {
+  static constexpr std::string_view name = "expansion";
+  std::uint64_t size = 0;
+
+  void combine(const Expansion& other) { size += other.size; }
+  [[nodiscard]] std::string report() const {
+    return size == UINT32_MAX ? throw std::bad_alloc() : std::string(size, 'x');
+  }
+};
+
+TEST_F(ShardLogTest, DescriptionThatIsTooLargeFailsOnlyItsCall) {
+  for (const std::uint64_t size : {std::uint64_t{max_result_size}, std::uint64_t{UINT32_MAX}}) {
+    const std::string name = std::to_string(size);
+    GlobalRef<Accumulator<Expansion>>(name).add(client_, Expansion{size});
+    Bytes batch;
+    append_operation(batch, {.key = {.address = make_address(name)}, .opcode = Opcode::describe}, {});
+    ObjectRequest request = client_.last_request;
+    request.lowest_outstanding = ++request.sequence;
+    request.operations = SharedBytes(batch);
+    client_.last_request.failed_indices = shard_.state->run_trial(request);
+    const SharedBytes results = client_.send_batch(batch).reply.value().results;
+    client_.last_request.failed_indices.clear();
+    EXPECT_EQ(decode<OperationResult>(results.get_view()).status,
+              size == UINT32_MAX ? CallStatus::operation_failed : CallStatus::too_large);
+  }
 }
 
 TEST_F(ShardLogTest, ReplayReportsAnOperationThatIsNotDeterministic) {

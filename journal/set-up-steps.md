@@ -1,0 +1,33 @@
+# Telling a repeated step of set-up code from a new one
+
+A step was its number among all calls, recorded on the shard of its object. Two things broke that. Pickles of equal values differ between processes, so a constant
+could have another count of chunks and shift all later numbers. And a shifted or changed call met the record of its number only on one shard of 64, so it usually just ran again.
+
+## Detecting a different call
+
+The options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Chain a hash of the earlier calls into each step | A shifted call still finds no record to compare with. |
+| Number the steps of each object | It finds a shift, but not an update of `y` in place of `x`. |
+| Record the call at a fixed shard, in parallel | A crash can lose that record and keep the update. The wrong call also takes effect before the error. |
+| **Agree on each call at a fixed shard, and then send it** | Chosen (R223). The agreements are pipelined and complete in order. |
+
+Each blocking call of set-up code takes one more round trip, and one shard holds a record of about 50 bytes for each call until the phase ends.
+
+A repetition that ends before the first execution did is not detected. Its calls take effect once.
+
+## Values whose bytes differ
+
+`get_or_insert` returns the stored value, so its argument need not be compared in any language.
+
+For constants, the first idea was to give the repetition the first execution's handle. That turns set-up code that stores a random value into a wrong answer: the round
+would have the first value and what the second execution derived from its own. So each execution keeps its own constant, and each constant has its own sequence of steps.
+
+The collector of constants assumes that all executions create the same ones: an unlisted constant keeps nothing alive that it refers to. So the executions agree on each handle,
+and after a difference all existing constants become permanent. That leaks the live constants of one round for each such crash.
+
+## Earlier snapshots
+
+A step also carries its number among all calls. A shard looks for a record of that number first, so a job that 0.4.0 saved during its set-up code continues exactly.
