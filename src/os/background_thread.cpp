@@ -46,9 +46,10 @@ void BackgroundThread::run_operations() {
     if (is_stopping_) {
       return;
     }
-    const std::function<void()> operation = std::move(operations_.front());
+    std::function<void()> operation = std::exchange(operations_.front(), nullptr);
     lock.unlock();
     operation();
+    operation = nullptr;  // Its captures may close a file, which blocks on NFS.
     lock.lock();
     operations_.pop_front();
     has_changed_.notify_all();
