@@ -55,13 +55,25 @@ DirectoryState DirectoryFollower::follow_state() {
     contacts_ = state.contacts;
     change_time_ = get_monotonic_time();
   }
-  const std::uint64_t recorded_inode = state.description ? state.description->directory_inode : 0;
-  is_unverified_copy_ = state.contacts && !has_seen_refresh_ && recorded_inode != 0 &&
-                        recorded_inode != read_inode_number(directory_.get_path());
+  is_unverified_copy_ =
+      state.contacts && !has_seen_refresh_ && state.description && may_be_copy(*state.description);
   if (is_unverified_copy_) {
     state.contacts.reset();
   }
   return state;
+}
+
+bool DirectoryFollower::may_be_copy(const JobDescription& description) {
+  if (description.directory_inode != 0 &&
+      description.directory_inode != read_inode_number(directory_.get_path())) {
+    return true;
+  }
+  // A file system snapshot keeps the inode numbers. Its check can take seconds, so it is not repeated.
+  if (checked_fingerprint_ != description.directory_fingerprint) {
+    is_clone_ = !description.directory_fingerprint.empty() && !is_original_directory(directory_, description);
+    checked_fingerprint_ = description.directory_fingerprint;
+  }
+  return is_clone_;
 }
 
 bool DirectoryFollower::is_contact_file_stale() const {

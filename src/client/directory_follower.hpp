@@ -34,6 +34,7 @@ class DirectoryFollower {
 
  private:
   DirectoryState follow_state();
+  bool may_be_copy(const JobDescription& description);
 
   JobDirectory directory_;
   bool has_given_token_;
@@ -44,6 +45,8 @@ class DirectoryFollower {
   std::optional<RunContacts> contacts_;
   Time change_time_{};
   Time read_time_{};
+  std::string checked_fingerprint_;  ///< The JobDescription::directory_fingerprint of `is_clone_`.
+  bool is_clone_ = false;
   bool has_seen_refresh_ = false;
   bool is_unverified_copy_ = false;
 };

@@ -75,6 +75,23 @@ void RecoveryFiles::check_directory(const DirectoryState& state) const {
   const RestartApproval approval = read_restart_approval(*directory_, state.run_number);
   for (std::uint32_t run = state.run_number; run > approval.run_number; --run) {
     directory_->check_run_is_unmixed(run);
+    if (state.description && run > state.description->run_number) {
+      check_run_lineage(run, state.description->fingerprints.job_id);
+    }
+  }
+}
+
+/// R67: a node that starts during a transfer may found a job of its own, whose job.json the transfer
+/// replaces.
+void RecoveryFiles::check_run_lineage(std::uint32_t run_number, JobId job_id) const {
+  const std::optional<RunContacts> contacts = directory_->read_contacts(run_number);
+  if (contacts && are_different_lineages(contacts->job_id, job_id) &&
+      !catalog_.list_complete_snapshots(run_number).empty()) {
+    throw UnreadableJobError(fmt::format(
+        "{} holds the saved work of another job than {}: one was copied into the directory of the other. "
+        "Nothing was deleted. Copy the job again into an empty directory, and start nodes once the copy is "
+        "complete. To discard the saved work of both, run `lifeline restart --from-root`",
+        directory_->get_run_path(run_number).string(), directory_->get_description_path().string()));
   }
 }
 

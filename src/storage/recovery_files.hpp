@@ -86,6 +86,7 @@ class RecoveryFiles {
                                                 std::uint32_t last_run_number) const;
 
  private:
+  void check_run_lineage(std::uint32_t run_number, JobId job_id) const;
   /// Fences runs 1 to `last_run_number`, chooses the snapshot, and finds what clients did after it.
   [[nodiscard]] RestartPoint survey_saved_work(const JobDescription& description,
                                                std::uint32_t last_run_number) const;

@@ -8,6 +8,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
+#include "storage/log_index.hpp"
 #include "storage/snapshot_files.hpp"
 #include "storage/solution_location.hpp"
 
@@ -111,6 +112,21 @@ std::optional<SnapshotName> SnapshotCatalog::find_latest_snapshot() const {
   return latest;
 }
 
+/// In a transfer, the snapshots may arrive after the files that show that there are some.
+std::optional<fs::path> SnapshotCatalog::find_saved_work() const {
+  if (const std::optional<SnapshotName> snapshot = find_any_snapshot()) {
+    return get_snapshot_path(*snapshot);
+  }
+  for (const std::uint32_t run_number : directory_->list_run_numbers()) {
+    const fs::path run_path = directory_->get_run_path(run_number);
+    const std::optional<RunEnd> end = directory_->read_run_end(run_number);
+    if ((end && end->kind == RunEndKind::suspended) || !list_log_files(run_path).empty()) {
+      return run_path;
+    }
+  }
+  return std::nullopt;
+}
+
 void SnapshotCatalog::check_directory(const DirectoryState& state) const {
   if (state.description) {
     const bool has_started =
@@ -120,12 +136,12 @@ void SnapshotCatalog::check_directory(const DirectoryState& state) const {
                                         directory_->get_run_path(state.description->run_number).string(),
                                         directory_->get_description_path().string()));
     }
-  } else if (const std::optional<SnapshotName> snapshot = find_any_snapshot();
-             snapshot && !directory_->read_description()) {
+  } else if (const std::optional<fs::path> path = find_saved_work();
+             path && !directory_->read_description()) {
     throw UnreadableJobError(fmt::format(
         "{} is missing or damaged, so the build that saved {} is unknown. Complete the copy or restore the "
         "file, and start the job again. To resume with any build, run `lifeline restart --accept-build`",
-        directory_->get_description_path().string(), get_snapshot_path(*snapshot).string()));
+        directory_->get_description_path().string(), path->string()));
   }
 }
 

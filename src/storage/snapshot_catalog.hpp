@@ -80,6 +80,7 @@ class SnapshotCatalog {
   /// Returns the first run that may have a snapshot of the job which `description` does not list.
   [[nodiscard]] std::uint32_t find_first_unlisted_run(const JobDescription& description,
                                                       std::uint32_t last_run_number) const;
+  [[nodiscard]] std::optional<std::filesystem::path> find_saved_work() const;
   [[nodiscard]] bool may_delete_snapshots(std::uint32_t run_number) const;
 
   const JobDirectory* directory_;

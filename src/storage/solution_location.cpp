@@ -148,6 +148,12 @@ fs::path find_solution_path(const JobDirectory& directory, const JobDescription&
   const EarlierRuns runs(directory, description, run_number - 1);
   fs::path path = runs.find_marked_path(original_path, requested_path);
   if (!path.empty() && !requested_path.empty() && path != requested_path) {
+    // A copy that has its own partial file finds the marker of its original.
+    if (const std::optional<SolutionRecord>& record = description.solutions;
+        record && record->location.is_in_job_directory &&
+        record->location.job_directory != fs::canonical(directory.get_path())) {
+      return requested_path;
+    }
     throw std::runtime_error(
         fmt::format("--solutions: the job writes to {0}, not to {1}; to change that, move {0}.part-* to "
                     "{1}.part-* while the job is suspended",

@@ -202,3 +202,24 @@ def test_node_on_a_block_level_clone_is_refused(cluster, search, disk):
     cluster.job_directory = job_directory
     cluster.wait_for_progress(nodes)
     search.finish_job(failed_nodes=[clone_node])
+
+
+def test_tools_on_a_block_level_clone_leave_the_original_alone(cluster, search, disk, start_client):
+    nodes = search.start_job(1)
+    job_directory = cluster.job_directory
+    start_client().run_operation("create", "x", value=1)
+    subprocess.run(["sync", "--file-system", job_directory], check=True)
+    with use_image(cluster, shutil.copyfile(disk, disk.with_name("clone.image"))):
+        recorded_path = disk.with_suffix(".mount") / "job"
+        recorded_path.mkdir()  # It stands for the original, whose mount this namespace lacks.
+        client = start_client("--job-dir", cluster.job_directory, "--timeout-s", 1)
+        client.send_request("write", "x", value=2)
+        assert "seems to be a copy" in client.read_reply().get("message", "")
+        client.process.kill()
+        client.process.wait()
+        cluster.run_tool("cancel", "--timeout-s", 1)
+        recorded_path.rmdir()
+    cluster.job_directory = job_directory
+    assert start_client().run_operation("read", "x") == 1
+    cluster.wait_for_progress(nodes)
+    search.finish_job()
