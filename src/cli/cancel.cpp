@@ -16,7 +16,8 @@ constexpr const char* cancel_cause = "requested with `lifeline cancel`";
 /// A suspended job has no member that could decide its end, so the tool stores it.
 ResultDocument cancel_latest_run(const JobDirectory& directory) {
   const DirectoryState state = directory.read_state();
-  const JobDescription description = state.description.value_or(JobDescription{});
+  const JobDescription description = 
+      state.description.value_or(JobDescription{.start_unix_time_ns = get_unix_time_ns()});
   const View view{.outcome = {.state = RunState::cancelled, .text = SharedBytes(cancel_cause)}};
   const JobDefinition job{.fingerprints = description.fingerprints,
                           .start_unix_time_ns = description.start_unix_time_ns,
@@ -91,6 +92,12 @@ ResultDocument store_end(JobClient& client, const JobDirectory& directory, const
   }
 }
 
+/// Whether `lifeline submit` has queued Slurm jobs, of which none has founded a run yet.
+bool is_job_queued(const JobLocation& location) {
+  return location.directory && location.directory->read_state().run_number == 0 &&
+         has_shared_file(location.directory->get_path() / "slurm" / "submitter");
+}
+
 bool is_cancellation(const JobEnd& end) {
   const auto* result = std::get_if<ResultDocument>(&end);
   return result != nullptr && result->state == RunState::cancelled;
@@ -120,7 +127,7 @@ ExitCode cancel_job(const JobOptions& job) {
   JobClient client(job.get_existing_location());
   wait_for_stored_incumbent(job.get_existing_location());
   const Time deadline = get_monotonic_time() + job.timeout;
-  JobEnd end = stop_members(client, job, deadline);
+  JobEnd end = is_job_queued(job.location) ? JobEnd(RunEnd{}) : stop_members(client, job, deadline);
   end = job.location.directory ? store_end(client, *job.location.directory, end)
                                : wait_for_stored_end(client, job, std::move(end), deadline);
   if (!is_cancellation(end)) {

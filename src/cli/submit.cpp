@@ -12,13 +12,17 @@
 #include "cli/subcommands.hpp"
 #include "cli/subprocess.hpp"
 #include "client/job_client.hpp"
+#include "client/search_status.hpp"
 #include "os/backoff.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/shell_quoting.hpp"
+#include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/deadline_file.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recovery_files.hpp"
+#include "storage/saved_work.hpp"
 #include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
@@ -68,6 +72,10 @@ class SubmissionLock {
   FileDescriptor file_;
 };
 
+std::filesystem::path get_deadline_path(const JobDirectory& directory) {
+  return directory.get_path() / "slurm" / "deadline";
+}
+
 /// Whether a stopped node may hold state that neither the other nodes nor a snapshot have.
 bool may_need_stopped_nodes(const JobDirectory& directory) {
   if (directory.read_unchecked_state().run_number == 0) {
@@ -99,22 +107,34 @@ class Submitter {
         owner_path_(directory.get_path() / "slurm" / "submitter"),
         owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {
     replace_file(owner_path_, owner_);
+    // The time limit starts again, unless this submitter continues the submission of another.
+    if (has_shared_file(deadline_path_) && (has_deadline_passed() || allocation_.count_listed_jobs() == 0)) {
+      remove_files(deadline_path_);
+    }
   }
 
   [[nodiscard]] bool has_adopted_jobs() const { return allocation_.has_adopted_jobs(); }
 
   /// Returns nothing if another submitter has taken over.
-  std::optional<ResultDocument> run_until_result() {
+  std::optional<JobEnd> run_until_end() {
     for (Time poll_time{};;
          std::this_thread::sleep_for(std::min(result_poll_interval, options_.poll_interval))) {
-      const bool is_poll_due = get_monotonic_time() >= poll_time;
+      bool is_poll_due = get_monotonic_time() >= poll_time;
       try {
+        if (!is_suspending_ && has_deadline_passed()) {
+          is_suspending_ = is_poll_due = true;
+        }
         if (std::optional<ResultDocument> result = directory_.read_result()) {
           cancel_remaining_jobs();
           return result;
         }
         if (is_poll_due && !poll_as_owner()) {
           return std::nullopt;
+        }
+        if (is_suspending_ && is_job_suspended()) {
+          cancel_remaining_jobs();
+          std::optional<ResultDocument> result = directory_.read_result();
+          return result ? JobEnd(std::move(*result)) : JobEnd(RunEnd{.cause = time_limit_cause});
         }
       } catch (const std::system_error& error) {
         if (!has_had_jobs_) {
@@ -138,6 +158,16 @@ class Submitter {
     [[nodiscard]] bool has_expired() const { return get_monotonic_time() >= retry_time; }
   };
 
+  [[nodiscard]] bool has_deadline_passed() const {
+    return get_unix_time_ns() >= read_deadline(deadline_path_).value_or(UINT64_MAX);
+  }
+
+  /// The final snapshot may take any time, so the nodes get no notice before it is saved.
+  [[nodiscard]] bool is_job_suspended() const {
+    const std::optional<RunEnd> end = directory_.read_unchecked_state().run_end;
+    return allocation_.get_running_count() == 0 || (end && end->kind != RunEndKind::restarting);
+  }
+
   /// Returns false if another submitter has taken over.
   bool poll_as_owner() {
     const SubmissionLock lock(directory_);
@@ -158,6 +188,9 @@ class Submitter {
       }
       cancel_suspended_jobs();
       print_job_counts();
+      if (is_suspending_) {
+        return allocation_.cancel_all_jobs(true);
+      }
       count_failures();
       if (!has_reached_failure_limit()) {
         adjust_job_count();
@@ -200,7 +233,9 @@ class Submitter {
     }
     const std::uint64_t previous_task_count = task_count_;
     for (const TimelineSample& sample : read_timeline(directory_)) {
-      task_count_ = std::max(task_count_, sample.totals.work.task_count);
+      if (sample.run_number >= first_run_number_) {
+        task_count_ = std::max(task_count_, sample.totals.work.task_count);
+      }
     }
     if (task_count_ > previous_task_count) {
       failure_count_ = 0;
@@ -264,7 +299,11 @@ class Submitter {
   SlurmAllocation allocation_;
   std::filesystem::path owner_path_;
   std::string owner_;
+  std::filesystem::path deadline_path_ = get_deadline_path(directory_);
+  bool is_suspending_ = false;  ///< The time limit has expired.
   std::string printed_line_ = "0 running, 0 pending";
+  /// `lifeline restart --from-root` may have discarded the tasks of earlier runs.
+  std::uint32_t first_run_number_ = directory_.read_unchecked_state().run_number;
   std::uint64_t task_count_ = 0;  ///< The search's, at the latest check of its progress.
   unsigned failure_count_ = 0;
   bool has_had_jobs_ = false;
@@ -385,6 +424,12 @@ ExitCode submit_search(SubmitOptions options) {
     // Not every site confines a job to its CPUs. A --workers of the user comes later, and overrides this one.
     node_command.insert(node_command.begin() + 1, fmt::format("--workers={}", options.cpu_count));
   }
+  if (std::ranges::any_of(node_command, [](const std::string& word) {
+        return word.starts_with("--time-limit-s") || word.starts_with("--lifeline-time-limit-s");
+      })) {
+    node_command.insert(node_command.begin() + 1,
+                        fmt::format("--lifeline-deadline-file={}", get_deadline_path(directory).string()));
+  }
   node_command.insert(node_command.begin() + 1,
                       {"node", "--default-problem", "--job-dir", directory.get_path()});
   // Slurm creates the logs with the umask of sbatch. The program gets the user's.
@@ -401,8 +446,15 @@ ExitCode submit_search(SubmitOptions options) {
   lock.reset();
   print_diagnostic(fmt::format("job directory {}, Slurm job name {}", quote_for_shell(directory.get_path()),
                                queue.get_job_name()));
-  const std::optional<ResultDocument> result = submitter.run_until_result();
-  if (!result) {
+  const std::optional<JobEnd> end = submitter.run_until_end();
+  if (!end) {
+    return ExitCode::suspended;
+  }
+  const auto* result = std::get_if<ResultDocument>(&*end);
+  if (result == nullptr) {
+    print_diagnostic(fmt::format("the job is suspended: {}; {}; to resume it, run the same command again",
+                                 time_limit_cause, describe_saved_work(directory)));
+    print_suspended_progress(time_limit_cause, directory, options.prints_json);
     return ExitCode::suspended;
   }
   const bool is_new_job = !is_existing_job && !submitter.has_adopted_jobs();

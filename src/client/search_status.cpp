@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "os/console.hpp"
 #include "os/system.hpp"
 #include "storage/progress_file.hpp"
 #include "storage/saved_work.hpp"
@@ -40,6 +41,24 @@ void add_stored_progress(JobStatus& status, const JobDirectory& directory) {
     }
   } catch (const std::system_error&) {
     return;  // The members' status stands without the directory.
+  }
+}
+
+void print_stored_progress(JobStatus status, const JobDirectory& directory, bool prints_json) {
+  add_stored_progress(status, directory);
+  print_output(prints_json ? format_status_json(status)
+                           : format_progress_fields(status.get_search_progress()));
+}
+
+void print_suspended_progress(std::string cause, const JobDirectory& directory, bool prints_json) {
+  try {
+    print_stored_progress(
+        {.state = RunState::suspended,
+         .cause = std::move(cause),
+         .invocation = directory.read_description().value_or(JobDescription{}).fingerprints.invocation},
+        directory, prints_json);
+  } catch (const std::system_error& error) {
+    print_diagnostic(error.what());  // A closed terminal has suspended the job, whose directory has the same.
   }
 }
 

@@ -52,7 +52,8 @@ struct RunSummary {
   std::string problem_fingerprint;
   bool has_directory_member = true;  ///< Some member has the shared job directory.
   SnapshotId saved_snapshot = 0;
-  Duration snapshot_age{};  ///< Of `saved_snapshot`.
+  Duration snapshot_age{};                 ///< Of `saved_snapshot`.
+  std::optional<Duration> remaining_time;  ///< Of the sender's --time-limit-s.
 };
 
 struct SummaryRequest {

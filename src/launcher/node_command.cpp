@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "client/search_status.hpp"
 #include "object_store/object_names.hpp"
 #include "os/descendants.hpp"
 #include "os/reclaim_delay.hpp"
@@ -85,6 +86,24 @@ void restore_process_state() {
   restore_signal_actions();
 }
 
+/// The limit of another node may have expired first. A member with seeds lacks the stored progress.
+void print_progress_at_time_limit(const NodeContext& context) {
+  const NodeSettings& settings = context.get_settings();
+  if (get_time_limit() == never || settings.is_quiet || !settings.has_shared_directory()) {
+    return;
+  }
+  const JobDirectory& directory = context.get_directory();
+  try {
+    if (!has_reached_time_limit() &&
+        directory.read_unchecked_state().run_end.value_or(RunEnd{}).cause != time_limit_cause) {
+      return;
+    }
+  } catch (const std::system_error&) {
+    return;  // The node has reported the state of the directory.
+  }
+  print_suspended_progress(time_limit_cause, directory, settings.prints_json);
+}
+
 }  // namespace
 
 ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
@@ -99,6 +118,9 @@ ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings setting
   const ExitCode exit_code = run_node_process(*node_context);
   node_context->get_timeline_recorder().flush_search_report();
   node_context->get_log().flush_lines();
+  if (exit_code == ExitCode::suspended) {
+    print_progress_at_time_limit(*node_context);
+  }
   node_context->get_failure_reporter().set_membership({});
   node_context->end_worker_processes();
   // The end of a thread runs the destructors of its bag and of the program's thread_local variables.

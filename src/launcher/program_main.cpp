@@ -34,6 +34,7 @@
 #include "processes/template_server.hpp"
 #include "program/single_thread.hpp"
 #include "runtime/listen_address.hpp"
+#include "storage/deadline_file.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
@@ -180,9 +181,15 @@ class ProgramCommands {
 
   /// Requires install_signal_handlers().
   void start_time_limit() const {
-    if (time_limit_ > 0s) {
-      set_time_limit(start_time_ + time_limit_);
+    if (time_limit_ == 0s) {
+      return;
     }
+    Time deadline = start_time_ + time_limit_;
+    if (!deadline_path_.empty()) {
+      const Time unix_epoch = get_monotonic_time() - Duration(get_unix_time_ns());
+      deadline = unix_epoch + Duration(establish_deadline(deadline_path_, (deadline - unix_epoch).count()));
+    }
+    set_time_limit(deadline);
   }
 
   CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
@@ -266,6 +273,7 @@ class ProgramCommands {
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
     add_flag_option(command, "--job-check", "", node_.is_job_check)->group("");
+    add_text_option(command, "--deadline-file", "FILE", "", deadline_path_)->group("");
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
     add_integer_option(command, "--initial-node-count", "", node_.job.initial_node_count, 1, UINT32_MAX)
         ->group("");
@@ -444,6 +452,7 @@ class ProgramCommands {
   std::string instances_path_;
   bool uses_default_problem_ = false;
   bool is_cancellable_ = false;  ///< A signal makes the sequential search report what it has.
+  std::string deadline_path_;    ///< From `lifeline submit`. See deadline_file.hpp.
   Duration time_limit_{};        ///< 0 for none.
   NodeSettings node_;
   LauncherSettings launcher_;

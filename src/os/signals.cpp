@@ -45,6 +45,7 @@ constexpr Duration min_interrupt_interval = std::chrono::milliseconds(250);
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
 std::atomic<bool> is_time_limit_reached = false;
+std::atomic<Time> time_limit = never;
 std::atomic<unsigned> interrupt_count = 0;
 std::atomic<Time> notice_time = never;
 std::atomic<Time> first_interrupt_time = never;
@@ -157,6 +158,8 @@ void install_signal_handlers() {
     throw std::system_error(errno, std::generic_category(), "eventfd");
   }
   has_leave_signal = false;
+  is_time_limit_reached = false;
+  time_limit = never;
   interrupt_count = 0;
   notice_time = never;
   first_interrupt_time = never;
@@ -191,10 +194,23 @@ unsigned get_interrupt_count() {
 }
 
 void set_time_limit(Time deadline) {
+  if (deadline >= time_limit.load()) {
+    return;
+  }
+  time_limit = deadline;
+  if (deadline <= get_monotonic_time()) {  // So that the caller starts no work.
+    return on_signal(get_time_limit_signal());
+  }
   std::thread([deadline] {
     std::this_thread::sleep_for(deadline - get_monotonic_time());
-    on_signal(get_time_limit_signal());
+    if (time_limit.load() == deadline) {
+      on_signal(get_time_limit_signal());
+    }
   }).detach();
+}
+
+Time get_time_limit() {
+  return time_limit;
 }
 
 bool has_reached_time_limit() {

@@ -39,8 +39,10 @@ void request_leave();
 /// The number of SIGINTs so far. A SIGHUP counts only as the first, since a closing terminal sends several.
 unsigned get_interrupt_count();
 
-/// Interrupts this process at the monotonic time `deadline`, as a SIGHUP does.
+/// Interrupts this process at the monotonic time `deadline`, as a SIGHUP does. The earliest deadline holds.
 void set_time_limit(Time deadline);
+/// Returns that deadline, or `never`.
+Time get_time_limit();
 bool has_reached_time_limit();
 inline constexpr const char* time_limit_cause = "--time-limit-s has expired";
 

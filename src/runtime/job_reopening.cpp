@@ -80,6 +80,10 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
                                     const RunProbe& is_run_alive) {
   directory.check_ownership();
   const DirectoryState state = directory.read_unchecked_state();
+  if (state.run_number == 0 && state.result && state.result->run_number == 0) {
+    directory.restrict_to_run(0).delete_result();  // `lifeline cancel` has preceded the first run.
+    return {};
+  }
   if (state.run_number == 0 && !(options.starts_from_root && state.description)) {
     throw std::runtime_error(fmt::format("no job has started in {}", directory.get_path().string()));
   }

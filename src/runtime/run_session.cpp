@@ -344,6 +344,7 @@ void RunSession::update_identity() {
     last_node_id_ = node_.get_id();
     if (is_in_state<Joining>()) {
       enter_state(Serving{});
+      set_time_limit(run_time_limit_);  // Otherwise the limit would leave with the nodes that have it.
     }
     const Epoch epoch = node_.get_view()->epoch;
     context_->set_identity(last_node_id_, epoch);
@@ -410,6 +411,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     expected_run_id_ = summary->run_id;
   }
   snapshot_age_.on_summary(*summary);
+  if (summary->remaining_time) {
+    run_time_limit_ = std::min(run_time_limit_, get_monotonic_time() + *summary->remaining_time);
+  }
   prober_.on_reply(source, summary);
   if (!run_watch_ && is_reported_end(*summary)) {
     end_session(SessionEnd::Reason::end_reported, {}, *summary);

@@ -141,6 +141,7 @@ class RunSession final : public Session, private Environment {
   Time join_deadline_ = never;                      ///< Of the first admission.
   /// The latest time at which this process is known to have awaited a `make_search`.
   Time construction_time_{};
+  Time run_time_limit_ = never;  ///< The earliest of the members that have answered.
   NodeId last_node_id_ = NodeId::none;
   Epoch identity_epoch_ = 0;  ///< Of the latest publish_membership().
   std::uint64_t peak_connection_count_ = 0;

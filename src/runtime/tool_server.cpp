@@ -241,6 +241,9 @@ RunSummary ToolServer::make_summary() {
     summary.run_end = make_run_end(*view);
   } else {
     summary.mapped_files = job.fingerprints.mapped_files;
+    if (const Time deadline = get_time_limit(); deadline != never) {
+      summary.remaining_time = deadline - get_monotonic_time();
+    }
   }
   return summary;
 }

@@ -1,11 +1,12 @@
 """`lifeline submit` against mocks of Slurm, for faults that a real Slurm does not produce on demand."""
 
+import json
 import signal
 
 import pytest
 
 from mock_slurm import MockSlurm
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 
 MAX_NODE_COUNT = 4
 
@@ -89,3 +90,46 @@ def test_variables_of_an_enclosing_job_do_not_reach_sbatch(slurm):
     slurm.start_submitter(variables=variables)
     wait_for_full_allocation(slurm)
     assert slurm.read_state()["sbatch_variables"] == ["SLURM_CONF"]
+
+
+def test_cancel_ends_a_submission_whose_jobs_have_not_started(cluster, search, slurm):
+    program = [BIN_DIRECTORY / cluster.program, *search.get_arguments()]
+    submitter = slurm.start_submitter("--job-dir", cluster.job_directory, program=program)
+    wait_for_full_allocation(slurm)
+    cluster.run_tool("cancel", "--timeout-s", 1).assert_exit_code(0)
+    cluster.run_process("/bin/sh", "-c", slurm.read_state()["sbatch_command"]).assert_exit_code(1)
+    slurm.end_jobs(MAX_NODE_COUNT, "FAILED")
+    submitter.assert_exit_code(1)
+    assert "cancelled" in submitter.read_stderr() and slurm.read_state()["active_count"] == 0
+    cluster.run_tool("restart").assert_exit_code(0)
+    search.start_job(1)
+    search.finish_job()
+
+
+def test_discarded_tasks_do_not_hide_the_progress_of_new_ones(cluster, search, slurm):
+    def run_until_task_count(task_count, worker_count):
+        options = [*search.get_arguments(), "--checkpoint-interval-ms", 20]
+        node = cluster.start_node(*options, worker_count=worker_count)
+        run_number = int(node.wait_for_event("founded")["detail"].split()[1])
+        wait_until(lambda: count_sampled_tasks(run_number) > task_count, "a sample with more tasks")
+        node.send_signal(signal.SIGINT)
+        node.assert_exit_code(75)
+        return count_sampled_tasks(run_number)
+
+    def count_sampled_tasks(run_number):
+        path = cluster.job_directory / "timeline.jsonl"
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        samples = [sample for sample in map(json.loads, lines) if sample["run_number"] == run_number]
+        return samples[-1]["task_count"] if samples else 0
+
+    discarded_count = run_until_task_count(50_000, 64)
+    cluster.run_tool("restart", "--from-root").assert_exit_code(0)
+    submitter = slurm.start_submitter("--job-dir", cluster.job_directory)
+    task_count = 0
+    for _ in range(5):
+        wait_until(lambda: slurm.read_state()["active_count"] or not submitter.is_running(), "an allocation")
+        task_count = run_until_task_count(task_count, 1)
+        slurm.end_jobs(MAX_NODE_COUNT, "FAILED")
+    assert task_count < discarded_count
+    wait_until(lambda: slurm.read_state()["active_count"] or not submitter.is_running(), "an allocation")
+    assert submitter.is_running(), submitter.read_stderr()

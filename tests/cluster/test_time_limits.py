@@ -1,0 +1,99 @@
+"""--time-limit-s suspends the job and prints its incumbent, however its nodes are started and replaced."""
+
+import json
+import signal
+import time
+
+import pytest
+
+from mock_slurm import MockSlurm
+from processes import BIN_DIRECTORY, wait_until
+
+PROGRAM = "lifeline-slow-bound-search"  # It takes 20 s on one worker.
+TIME_LIMIT_CAUSE = "--time-limit-s has expired"
+FREQUENT_CHECKPOINTS = ("--checkpoint-interval-ms", 50)
+
+
+@pytest.fixture(name="slurm")
+def create_mock_slurm(cluster):
+    slurm = MockSlurm(cluster, 2)
+    yield slurm
+    slurm.stop_submitters()
+
+
+def assert_incumbent_is_printed(process):
+    process.assert_exit_code(75)
+    status = json.loads(process.read_stdout())
+    assert (status["state"], status["cause"]) == ("suspended", TIME_LIMIT_CAUSE)
+    assert status["proven_bound"] <= status["incumbent"]["value"]
+
+
+def test_limit_outlives_the_node_that_has_it(cluster):
+    """The limits of the replacements do not expire within the test."""
+    cluster.program = PROGRAM
+    options = ["--default-problem", "--json", *FREQUENT_CHECKPOINTS]
+    node = cluster.start_node(*options, "--time-limit-s", 6, worker_count=1)
+    node.wait_for_event("first_task")
+    for _ in range(2):
+        successor = cluster.start_node(*options, "--time-limit-s", 3600, worker_count=1)
+        successor.wait_for_event("joined")
+        cluster.remove_nodes([node])
+        node = successor
+    assert_incumbent_is_printed(node)
+    cluster.start_node(*options, worker_count=64).assert_exit_code(0)
+
+
+def start_submitter(cluster, slurm, time_limit_s):
+    """Return it once the allocation is full."""
+    program = [BIN_DIRECTORY / PROGRAM, *FREQUENT_CHECKPOINTS, "--time-limit-s", time_limit_s]
+    options = ["--job-dir", cluster.job_directory, "--cpus-per-node", 1, "--json"]
+    submitter = slurm.start_submitter(*options, program=program)
+    wait_until(lambda: "2 running" in submitter.read_stderr(), "a full allocation")
+    return submitter
+
+
+def start_slurm_job(cluster, slurm):
+    return cluster.start_process("/bin/sh", "-c", slurm.read_state()["sbatch_command"])
+
+
+def count_runs(cluster):
+    return len(list(cluster.job_directory.glob("run-*")))
+
+
+def test_submission_ends_at_its_limit_and_can_be_repeated(cluster, slurm):
+    for run_count in (1, 2):
+        submitter = start_submitter(cluster, slurm, 2)
+        node = start_slurm_job(cluster, slurm)
+        node.assert_exit_code(75)
+        start_slurm_job(cluster, slurm).assert_exit_code(75)  # It was pending until now.
+        slurm.end_jobs(2, "FAILED")
+        assert_incumbent_is_printed(submitter)
+        state = slurm.read_state()
+        assert (state["active_count"], len(state["jobs"])) == (0, 2 * run_count)
+        assert count_runs(cluster) == run_count
+
+
+def test_submission_ends_although_no_node_reaches_the_limit(cluster, slurm):
+    """All nodes are reclaimed at once, again and again, and a second submitter takes over."""
+    time_limit_s = 5
+    submitter = start_submitter(cluster, slurm, time_limit_s)
+    deadline_path = cluster.job_directory / "slurm/deadline"
+    deadline = time.monotonic() + 6 * time_limit_s
+    while True:
+        assert time.monotonic() < deadline, "the replacements have postponed the limit"
+        node = start_slurm_job(cluster, slurm)
+        wait_until((cluster.job_directory / "progress.json").exists, "an incumbent")
+        time.sleep(1)
+        if not node.is_running():
+            break
+        node.send_signal(signal.SIGKILL)
+        node.wait_for_exit()
+        if len(slurm.submitters) == 1:
+            expected_deadline = deadline_path.read_text()
+            submitter = start_submitter(cluster, slurm, time_limit_s)
+            assert deadline_path.read_text() == expected_deadline
+        slurm.end_jobs(2, "PREEMPTED")
+    node.assert_exit_code(75)
+    slurm.end_jobs(2, "FAILED")
+    assert_incumbent_is_printed(submitter)
+    assert slurm.read_state()["active_count"] == 0
