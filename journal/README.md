@@ -81,6 +81,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Few and incremental snapshots](incremental-snapshots.md)
 - [The parallel restore](parallel-restore.md)
 - [Members without the job directory](storage-writers.md)
+- [One job, one history: the order of runs](run-ranks.md)
 - [Output commit](output-commit.md)
 - [Model checking of output commit](output-commit-model.md)
 - [The files of the client log](client-log-files.md)

@@ -157,7 +157,7 @@ def test_upgrade_step_accepts_no_loss_that_was_not_reported(cluster, search, sta
     cluster.run_tool("restart").assert_exit_code(0)
     cluster.start_busy_nodes(1)
     assert start_client().run_operation("read", "x") == 1
-    search.finish_job(cluster.nodes[:-1], run_count=5)
+    search.finish_job(cluster.nodes[:-1], run_count=6)
 
 
 def start_job_with_seed_member(cluster, search, node_count):
