@@ -16,7 +16,7 @@ constexpr const char* cancel_cause = "requested with `lifeline cancel`";
 /// A suspended job has no member that could decide its end, so the tool stores it.
 ResultDocument cancel_latest_run(const JobDirectory& directory) {
   const DirectoryState state = directory.read_state();
-  const JobDescription description = 
+  const JobDescription description =
       state.description.value_or(JobDescription{.start_unix_time_ns = get_unix_time_ns()});
   const View view{.outcome = {.state = RunState::cancelled, .text = SharedBytes(cancel_cause)}};
   const JobDefinition job{.fingerprints = description.fingerprints,

@@ -1,5 +1,5 @@
-// The end of the --time-limit-s of one `lifeline submit`, as a Unix time in nanoseconds. It outlives the nodes
-// and their runs, so replacements do not postpone it.
+// The end of the --time-limit-s of one `lifeline submit`, as a Unix time in nanoseconds. It outlives the
+// nodes and their runs, so replacements do not postpone it.
 #pragma once
 
 #include <charconv>
