@@ -42,11 +42,16 @@ Layout classify_type(PyTypeObject* type) {
 
 const Layout& get_type_layout(PyTypeObject* type) {
   static auto& layouts = *new std::unordered_map<PyTypeObject*, Layout>();
+  static const std::pair<PyTypeObject* const, Layout>* recent_entry = nullptr;
+  if (recent_entry != nullptr && recent_entry->first == type) {
+    return recent_entry->second;
+  }
   auto entry = layouts.find(type);
   if (entry == layouts.end()) [[unlikely]] {
     entry = layouts.emplace(type, classify_type(type)).first;
     Py_INCREF(type);
   }
+  recent_entry = &*entry;
   return entry->second;
 }
 
@@ -87,6 +92,16 @@ std::span<PyObject*> get_elements(PyObject* sequence) {
   return {PySequence_Fast_ITEMS(sequence), static_cast<std::size_t>(Py_SIZE(sequence))};
 }
 
+std::span<setentry> get_table(PyObject* set) {
+  const auto& fields = *reinterpret_cast<PySetObject*>(set);
+  return {fields.table, static_cast<std::size_t>(fields.mask) + 1};
+}
+
+/// A hash of -1 marks a removed element.
+bool has_element(const setentry& entry) {
+  return entry.key != nullptr && entry.hash != -1;
+}
+
 bool is_immutable_to_depth(PyObject* object, int depth);
 
 bool is_immutable_part(PyObject* part, int depth) {
@@ -106,13 +121,18 @@ bool has_immutable_attributes(PyObject* instance, const Layout& layout, int dept
   });
 }
 
+/// Other tasks may hold a long or nested collection too, so it is remembered.
 bool has_immutable_elements(PyObject* collection, Py_ssize_t size, const auto& elements, int depth) {
+  bool is_nested = false;
   for (const py::handle element : elements) {
-    if (!is_immutable_part(element.ptr(), depth)) {
-      return false;
+    if (!is_scalar(element.ptr())) {
+      if (!is_immutable_to_depth(element.ptr(), depth - 1)) {
+        return false;
+      }
+      is_nested = true;
     }
   }
-  if (size >= min_remembered_size && Py_REFCNT(collection) > 1) {  // Other tasks may hold it too.
+  if ((is_nested || size >= min_remembered_size) && Py_REFCNT(collection) > 1) {
     remember_immutable(collection);
   }
   return true;
@@ -194,11 +214,30 @@ void append_parts(PyObject* object, const Layout& layout, Parts& parts) {
 }
 
 bool is_immutable(PyObject* object) {
-  return is_immutable_part(object, max_immutable_depth);
+  const bool is_short_tuple =
+      object != nullptr && PyTuple_CheckExact(object) && Py_SIZE(object) < min_remembered_size;
+  return is_short_tuple ? std::ranges::all_of(get_elements(object),
+                                              [](PyObject* element) {
+                                                return is_immutable_part(element, max_immutable_depth);
+                                              })
+                        : is_immutable_part(object, max_immutable_depth);
 }
 
 void remember_immutable(PyObject* object) {
   Py_XDECREF(std::exchange(get_remembered_object(object), Py_NewRef(object)));
+}
+
+py::object copy_scalar_container(PyObject* object) {
+  if (PyList_CheckExact(object) && std::ranges::all_of(get_elements(object), is_scalar)) {
+    return take_reference(PyList_GetSlice(object, 0, Py_SIZE(object)));
+  }
+  const auto is_scalar_entry = [](const setentry& entry) {
+    return !has_element(entry) || is_scalar(entry.key);
+  };
+  if (PySet_CheckExact(object) && std::ranges::all_of(get_table(object), is_scalar_entry)) {
+    return copy_set(object);
+  }
+  return {};
 }
 
 py::object copy_array(PyObject* array) {
@@ -240,8 +279,8 @@ py::object copy_set(PyObject* set) {
   }
   std::copy_n(source.table, entry_count, target.table);
   for (const setentry& entry : std::span(target.table, entry_count)) {
-    if (entry.hash != -1) {  // That marks a removed element.
-      Py_XINCREF(entry.key);
+    if (has_element(entry)) {
+      Py_INCREF(entry.key);
     }
   }
   target.mask = source.mask;

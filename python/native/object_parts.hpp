@@ -57,6 +57,9 @@ bool is_immutable(PyObject* object);
 /// Makes is_immutable() true for `object` at no cost, until other objects displace it.
 void remember_immutable(PyObject* object);
 
+/// Returns null unless `object` is a list or a set of scalars.
+py::object copy_scalar_container(PyObject* object);
+
 py::object copy_array(PyObject* array);
 bool has_same_elements(PyObject* array, PyObject* other_array);
 

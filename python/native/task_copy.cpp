@@ -114,12 +114,18 @@ class Copier {
 
   /// With `snapshot`, the copy gets that state.
   void copy_object(Entry& entry, const Layout& layout, const Snapshot* snapshot) {
+    mutable_part_count_ += layout.category > Category::frozen_instance ? 1 : 0;
+    if (snapshot == nullptr && !intern_table_) {
+      entry.copy = copy_scalar_container(entry.source.ptr());
+      if (entry.copy) {
+        return;
+      }
+    }
     Parts parts = snapshot != nullptr ? snapshot->parts : Parts();
-    if (snapshot == nullptr) {
+    if (snapshot == nullptr && layout.category != Category::array) {
       parts.reserve(8);
       append_parts(entry.source.ptr(), layout, parts);
     }
-    mutable_part_count_ += layout.category > Category::frozen_instance ? 1 : 0;
     switch (layout.category) {
       case Category::array:
         entry.copy = copy_array((snapshot != nullptr ? snapshot->array_copy : entry.source).ptr());
