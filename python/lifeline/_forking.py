@@ -47,13 +47,16 @@ def exit_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
-def disable_thread_pools() -> None:
-    """A fork has lost their threads."""
+def disable_thread_pools(has_run_fork_handlers: bool) -> None:
+    """A fork has lost their threads. After its handler, OpenBLAS starts new ones when it gets the count."""
     os.environ.update(NODE_ENVIRONMENT)
     for path in set(re.findall(rb"/\S*(?:blas|omp|mkl_rt)[^/\s]*", Path("/proc/self/maps").read_bytes())):
         for name in THREAD_COUNT_SETTERS:
             with contextlib.suppress(OSError, AttributeError):
                 getattr(ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD), name)(1)
+        if has_run_fork_handlers:
+            with contextlib.suppress(OSError, AttributeError):
+                ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD).blas_thread_shutdown_()
 
 
 def reseed_unseeded_numpy_generator() -> None:
@@ -85,18 +88,17 @@ def isolate_process(result_descriptor: int) -> None:
     reseed_unseeded_numpy_generator()
 
 
-def run_child(function: Callable[[], Any], result_file: IO[bytes]) -> NoReturn:
+def run_child(function: Callable[[], Any], result_file: IO[bytes], has_run_fork_handlers: bool) -> NoReturn:
     try:
         isolate_process(result_file.fileno())
-        disable_thread_pools()
+        disable_thread_pools(has_run_fork_handlers)
         result_file.write(pickle.dumps(function()))
     finally:
         os._exit(0)
 
 
-def fork_process() -> int:
-    """The fork handler of OpenBLAS deadlocks if another thread is using that library."""
-    pid = os.fork() if len(sys._current_frames()) == 1 else _native.fork_without_handlers()
+def fork_process(runs_handlers: bool) -> int:
+    pid = os.fork() if runs_handlers else _native.fork_without_handlers()
     if pid < 0:
         raise OSError("cannot fork a process with threads")
     return pid
@@ -115,8 +117,10 @@ def call_in_fork(function: Callable[[], Any], timeout_s: float) -> Any:
     """Return the result of `function`, or None after an exception, a crash or the timeout."""
     with contextlib.suppress(OSError, EOFError, pickle.UnpicklingError):
         with tempfile.TemporaryFile(buffering=0) as result_file:
-            if (pid := fork_process()) == 0:
-                run_child(function, result_file)
+            # The fork handler of OpenBLAS deadlocks if another thread is using that library.
+            runs_handlers = len(sys._current_frames()) == 1
+            if (pid := fork_process(runs_handlers)) == 0:
+                run_child(function, result_file, runs_handlers)
             with contextlib.suppress(ChildProcessError):  # SIGCHLD is ignored.
                 try:
                     wait_for_child(pid, timeout_s)

@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import functools
 import importlib
+import operator
 import os
 import sys
 import threading
@@ -266,6 +267,8 @@ def call_reducer(value: Any, protocol: int) -> Any:
         return kind, (value.func,), {"attrname": value.attrname}
     if kind is weakref.WeakKeyDictionary:  # The cache of `functools.singledispatch`.
         return kind, (), None, None, iter(list(value.items()))
+    if issubclass(kind, enum.Enum) and kind._member_map_.get(value._name_) is value:  # Its value may change.
+        return operator.getitem, (kind, value._name_)
     if id(value) in DATACLASS_SENTINEL_NAMES:
         return get_module_member, ("dataclasses", DATACLASS_SENTINEL_NAMES[id(value)])
     reducers = import_cloudpickle().CloudPickler.dispatch_table

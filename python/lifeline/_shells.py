@@ -31,7 +31,7 @@ NAMESPACE_VARIABLES = ("__name__", "__package__", "__path__", "__file__")
 # The interpreter makes or caches these members of a class.
 IMPLICIT_MEMBERS = {
     *("__module__", "__dict__", "__weakref__", "__slotnames__", "_abc_impl"),
-    *("__annotations__", "__annotate__", "__annotate_func__", "__annotations_cache__"),
+    *("__annotations__", "__annotate__", "__annotate_func__", "__annotations_cache__", "__classdictcell__"),
 }
 CREATION_MEMBERS = ("__slots__", "__orig_bases__")  # The creation of a class reads them.
 

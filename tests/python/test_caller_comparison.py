@@ -9,6 +9,7 @@ import numpy
 import pytest
 
 import lifeline
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import Calls, run_script
 from test_module_state import evaluate_twice, write_modules
 
@@ -119,16 +120,18 @@ def test_state_that_no_variable_names_is_refused(tmp_path, monkeypatch, source, 
     assert "`result` is" in refusal and "state that no pickle contains" in refusal
 
 
-@pytest.mark.xfail(reason="only the first subtrees are compared", raises=AssertionError, strict=True)
+@mark_known_issue("only the first tasks are compared", is_deterministic=True)
 def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
     def add_weight(index, context):
         time.sleep(0.01)
-        context.add(get_native_weight() if index == 0 else 0)
+        context.add((get_native_weight() if HAS_TRIGGER else 7) if index == 50 else 0)
 
     try:
-        assert lifeline.run(Calls(add_weight, range(50)), workers=1).result == 7
+        result = lifeline.run(Calls(add_weight, range(100)), workers=1).result
     except lifeline.InputError:
-        pass
+        return
+    assert result in (1, 7)
+    assert_promise(result == 7, "the node has used its own weight")
 
 
 @pytest.mark.parametrize("make_buffer", [lambda: [0], lambda: numpy.zeros(1)], ids=["list", "array"])

@@ -7,6 +7,7 @@ import pytest
 
 import lifeline
 from lifeline._sets import make_set
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import run_script
 
 MODEL = """
@@ -154,16 +155,34 @@ def test_stolen_task_passes_the_checks(tmp_path, monkeypatch, set_up, value, sta
     assert has_moved and failure_counts == [0] * len(failure_counts)
 
 
-@pytest.mark.xfail(reason="the state may be the task's own", raises=AssertionError, strict=True)
-def test_stolen_task_keeps_the_identity_of_a_changed_object(tmp_path):
-    (tmp_path / "model.py").write_text(MODEL)
-    source = SCRIPT.format(
-        set_up="self.site = Site()",
-        value="self.site",
-        statement="self.site.memo[os.getpid()] = 1",
-        checks="value is self.site",
-    )
-    assert run_script(tmp_path / "script.py", source)[0] == [0]
+class LateCache(lifeline.Search):
+    """Only the last task of a long chain fills the cache of the model that it passes on."""
+
+    class Model:
+        def __init__(self):
+            self.memo = {}
+
+    def __init__(self):
+        self.model = self.Model()
+
+    def make_root(self):
+        return 100_000, self.model
+
+    def execute(self, task, context):
+        remaining_count, model = task
+        if remaining_count == 1 and HAS_TRIGGER:
+            model.memo[0] = 1
+        if remaining_count > 0:
+            context.spawn((remaining_count - 1, model))
+        else:
+            context.add({(model == self.model, model is self.model)})
+
+
+@mark_known_issue("a changed object is copied, since its state may be the task's own", is_deterministic=True)
+def test_late_task_keeps_the_identity_of_a_changed_object():
+    ((is_equal, is_identical),) = lifeline.run(LateCache(), workers=1).result
+    assert is_equal
+    assert_promise(is_identical, "the task has a copy of the model")
 
 
 class Board:
