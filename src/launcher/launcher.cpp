@@ -18,6 +18,7 @@
 #include "launcher/problem_options.hpp"
 #include "launcher/result_relay.hpp"
 #include "os/console.hpp"
+#include "os/destructor_wait.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/shell_quoting.hpp"
@@ -115,7 +116,7 @@ class Launcher {
       update_end_monitor();
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
                                                         (settings_.machine && !has_node_error_));
-      if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
+      if ((children_.get_children().empty() && !awaits_nodes) || is_kill_due()) {
         return std::move(outcome_);
       }
       const Time poll_time = must_poll_result() ? get_monotonic_time() + result_poll_interval : never;
@@ -127,6 +128,20 @@ class Launcher {
   [[nodiscard]] Time get_next_action_time() const {
     return is_schedule_active_ && expander_.get_next_time() != never ? start_time_ + expander_.get_next_time()
                                                                      : never;
+  }
+
+  /// A node that destroys its workers limits that time itself, unless it is stopped.
+  bool is_kill_due() {
+    const Time now = get_monotonic_time();
+    if (now < kill_time_) {
+      return false;
+    }
+    first_kill_time_ = std::min(first_kill_time_, now);
+    const bool is_due = get_interrupt_count() > 1 || now >= first_kill_time_ + settings_.node.leave_timeout ||
+                        std::ranges::none_of(std::views::values(children_.get_children()),
+                                             is_awaiting_destructors, &ChildProcess::pid);
+    kill_time_ = now + exit_timeout;
+    return is_due;
   }
 
   /// Other processes can end the job, and without a running node no exit reports that.
@@ -473,6 +488,7 @@ class Launcher {
   std::set<std::uint32_t> paused_numbers_;
   Time start_time_;
   Time kill_time_ = never;
+  Time first_kill_time_ = never;  ///< Before is_kill_due() has postponed it.
   LaunchOutcome outcome_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;

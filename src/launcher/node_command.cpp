@@ -11,6 +11,7 @@
 #include "client/search_status.hpp"
 #include "object_store/object_names.hpp"
 #include "os/descendants.hpp"
+#include "os/destructor_wait.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -54,6 +55,18 @@ bool wait_for_user_code(Time deadline) {
     std::this_thread::sleep_for(delay);
   }
   return true;
+}
+
+/// The end of an idle thread runs the destructors of its bag, its worker and the thread_local variables.
+void end_worker_threads() {
+  const auto job =
+      std::make_shared<std::packaged_task<void()>>([] { node_context->get_workers().end_threads(); });
+  const std::future<void> completion = job->get_future();
+  get_thread_pool().post_job([job] { (*job)(); });
+  std::fflush(stdout);
+  DestructorWait wait(node_context->get_settings().leave_timeout);
+  while (completion.wait_for(10ms) == std::future_status::timeout && wait.may_continue()) {
+  }
 }
 
 void visit_handled_signals(void (*visit)(int)) {
@@ -123,8 +136,7 @@ ExitCode run_node_command(std::shared_ptr<Program> program, NodeSettings setting
   }
   node_context->get_failure_reporter().set_membership({});
   node_context->end_worker_processes();
-  // The end of a thread runs the destructors of its bag and of the program's thread_local variables.
-  get_thread_pool().post_job([] { node_context->get_workers().end_threads(); });
+  end_worker_threads();
   flush_streams();
   ::on_exit(prepare_process_exit, nullptr);
   if (wait_for_user_code(get_monotonic_time() + user_code_timeout)) {

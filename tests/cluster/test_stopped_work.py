@@ -1,5 +1,6 @@
 """A finish, a suspension, a leave and a checkpoint each keep the work that tasks have done."""
 
+import collections
 import json
 import signal
 
@@ -121,3 +122,30 @@ def test_task_with_a_long_preparation_does_not_split_before_it_has_worked(cluste
     reference = run_search(cluster, "sequential", "steps", 1, log_path)
     assert document["result"] == 100
     assert document["statistics"]["task_count"] == reference["statistics"]["task_count"]
+
+
+def read_worker_lines(log_path):
+    return collections.Counter(log_path.with_suffix(".workers").read_text().split())
+
+
+@pytest.mark.sanitizer
+@pytest.mark.usefixtures("select_worker_kind")
+def test_slow_destructors_of_workers_complete_in_parallel(cluster, log_path):
+    """One after the other, they would exceed the leave timeout."""
+    options = ["--workers", 6, "--leave-timeout-ms", 6000, "--destructor-ms", 2000, "--step-ms", 10]
+    assert run_search(cluster, "run", *options, "steps", 300, log_path)["result"] == 300
+    lines = read_worker_lines(log_path)
+    assert lines["destroyed"] == lines["made"] > 3
+
+
+def test_launcher_awaits_a_destructor_after_the_exit_of_other_nodes(cluster, log_path):
+    options = ["--nodes", 3, "--workers", 1, "--destructor-ms", 3000]
+    assert run_search(cluster, "run", *options, "steps", 1, log_path)["result"] == 1
+    assert read_worker_lines(log_path) == {"made": 1, "destroyed": 1}
+
+
+@pytest.mark.usefixtures("select_worker_kind")
+def test_destructor_that_exceeds_the_leave_timeout_is_reported(cluster, log_path):
+    node = cluster.start_node("--leave-timeout-ms", 1000, "--destructor-ms", 600_000, "steps", 1, log_path)
+    node.assert_exit_code(0)
+    assert "--leave-timeout-ms" in node.read_stderr()
