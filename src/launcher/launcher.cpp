@@ -69,8 +69,8 @@ struct LaunchOutcome {
     try {
       result = record_result(document);
     } catch (const SupersededError& error) {
-      print_diagnostic(fmt::format("the end of run {} is not stored, because {}: {}", document.run_number,
-                                   error.what(), document.error));
+      print_diagnostic(fmt::format("the end of run {} is not stored, because {}{}{}", document.run_number,
+                                   error.what(), document.error.empty() ? "" : ": ", document.error));
     } catch (const std::system_error& error) {
       print_diagnostic(error.what());
       result = document;
@@ -249,8 +249,8 @@ class Launcher {
 
   /// A machine may have no node when the job ends.
   void handle_remote_end() {
-    if (std::optional<ResultDocument> result = relay_ != nullptr ? relay_->take_result() : std::nullopt) {
-      adopt_remote_result(*result);
+    if (const std::optional<ResultDocument> result = relay_ != nullptr ? relay_->take_result() : std::nullopt;
+        result && adopt_remote_result(*result)) {
       stop_schedule(exit_timeout);
     }
     if (!remote_end_.valid() || remote_end_.wait_for(0s) != std::future_status::ready) {
@@ -266,13 +266,18 @@ class Launcher {
     stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
   }
 
-  void adopt_remote_result(const ResultDocument& result) {
+  /// Returns false for the result of a superseded run, whose successor continues on this machine (R65).
+  bool adopt_remote_result(const ResultDocument& result) {
     if (!outcome_.result) {
       outcome_.store_result(result,
                             [this](const auto& document) { return directory_.record_result(document); });
+      if (!outcome_.result) {
+        return false;
+      }
       // A node that is still joining has no member left to contact.
       children_.signal_all_children(SIGTERM, "leave");
     }
+    return true;
   }
 
   /// Keeps the storage node of the first machine running for as long as the schedule has or will have a node,
@@ -571,13 +576,6 @@ bool has_new_suspension(const DirectoryState& initial_state, const DirectoryStat
   return is_end_new && state.contacts && state.run_end && state.run_end->kind != RunEndKind::restarting;
 }
 
-/// Prints what an unfinished job has found: its status document, or its incumbent and bound.
-void print_progress(JobStatus status, const JobDirectory& directory, bool prints_json) {
-  add_stored_progress(status, directory);
-  print_output(prints_json ? format_status_json(status)
-                           : format_progress_fields(status.get_search_progress()));
-}
-
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
@@ -626,7 +624,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
                                    ? state.result->get_exit_code()
                                    : report_result(*state.result, settings.node.prints_json);
     if (state.result->state == RunState::cancelled && !settings.node.is_quiet && !settings.node.prints_json) {
-      print_progress(make_final_status(*state.result), directory, false);
+      print_stored_progress(make_final_status(*state.result), directory, false);
     }
     if (relay) {
       relay->serve_result(*state.result);
@@ -648,11 +646,16 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   if (settings.node.is_quiet) {
     return ExitCode::suspended;
   }
+  const std::string cause =
+      has_reached_time_limit() ? time_limit_cause : state.run_end.value_or(RunEnd{}).cause;
   if (settings.machine) {
     print_diagnostic(
         is_suspended ? fmt::format("the job is suspended: {}; {}; to resume it, run the same command again",
                                    state.run_end->cause, describe_saved_work(directory))
                      : "this machine has no node left, and the job has no result");
+    if (is_suspended || (!joins_by_seeds && has_reached_time_limit())) {
+      print_suspended_progress(cause, directory, settings.node.prints_json);
+    }
     return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
   }
   if (!state.run_end && get_interrupt_count() == 0 && has_running_member(settings, directory)) {
@@ -662,14 +665,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   print_diagnostic(fmt::format("the job is suspended{}; {}; to resume it, run:\n  {}",
                                state.run_end ? ": " + state.run_end->cause : " without a final snapshot",
                                describe_saved_work(directory), format_resume_command(settings, directory)));
-  const std::string cause =
-      has_reached_time_limit() ? time_limit_cause : state.run_end.value_or(RunEnd{}).cause;
-  try {
-    print_progress({.state = RunState::suspended, .cause = cause, .invocation = fingerprints.invocation},
-                   directory, settings.node.prints_json);
-  } catch (const std::system_error& error) {
-    print_diagnostic(error.what());  // A closed terminal has suspended the job, whose directory has the same.
-  }
+  print_suspended_progress(cause, directory, settings.node.prints_json);
   return ExitCode::suspended;
 }
 

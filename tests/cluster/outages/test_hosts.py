@@ -225,3 +225,15 @@ def test_job_whose_schedule_ends_without_nodes_is_saved(cluster, search, start_l
     start_time = time.time()
     launchers = [start_launcher("a", 2, index, start_time, *options) for index in range(2)]
     assert_result(launchers, search.get_result())
+
+
+def test_first_launcher_prints_the_incumbent_at_the_time_limit(cluster, start_launcher):
+    cluster.program = "lifeline-slow-bound-search"
+    arguments = ["--nodes", 2, "--checkpoint-interval-ms", 50, "--time-limit-s", 3]
+    start_time = time.time()
+    launchers = [start_launcher("a", 2, index, start_time, *arguments) for index in range(2)]
+    for launcher in launchers:
+        launcher.assert_exit_code(75)
+    status = json.loads(launchers[0].read_stdout())
+    assert (status["state"], status["cause"]) == ("suspended", "--time-limit-s has expired")
+    assert status["proven_bound"] <= status["incumbent"]["value"]

@@ -203,3 +203,25 @@ def test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash(cluste
     successor = cluster.start_node("--listen", seed_address, worker_count=0)
     cluster.wait_for_members([successor, joiner], timeout_s=30)
     cluster.kill_processes()
+
+
+def test_client_of_an_abandoned_run_moves_to_the_run_of_the_directory(cluster, search, start_client):
+    """The two runs do not find each other, and the members of the first keep answering the client's pings."""
+    (node,) = search.start_job(1)
+    client = start_client("--job-dir", cluster.job_directory, "--timeout-s", 120)
+    client.run_operation("create", "x", value=1)
+    for _ in range(2):
+        (successor,) = start_seed_members(cluster, node.get_address(), 1)
+        successor.wait_for_event("joined")
+        if node is cluster.nodes[0]:
+            wait_until(lambda: (cluster.job_directory / "run-1/has-seed-members").exists(), "the flag")
+            client.run_operation("read", "x")
+            cluster.remove_nodes([node])
+            client.send_request("fetch_add", "x", value=1)
+        else:
+            assert client.read_reply(timeout_s=1) is None  # The client learns the new member meanwhile.
+            cluster.remove_nodes([node])
+        node = successor
+    cluster.start_node().wait_for_event("founded")
+    assert client.read_reply().get("value") == 1
+    cluster.kill_processes()
