@@ -25,6 +25,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
+#include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/progress_file.hpp"
 #include "storage/recovery_files.hpp"
@@ -601,7 +602,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   }
   LaunchOutcome outcome;
   if (had_result) {
-    verify_solution_file(directory, *state.result, settings.node.solution_path);
+    verify_output_files(directory, *state.result, settings.node.solution_path);
     if (!settings.node.is_quiet) {
       announce_stored_result(*state.result);
     }
