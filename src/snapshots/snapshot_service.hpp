@@ -8,6 +8,11 @@
 
 namespace lifeline::detail {
 
+struct SnapshotQuery {
+  SnapshotId snapshot;
+  bool stops_workers = false;  ///< `snapshot` starts after the wave.
+};
+
 /// The snapshot layer of one member. On the coordinator it starts snapshots, collects the saved shards with a
 /// wave, writes the manifest, and ends a suspending run after its final snapshot.
 ///
@@ -15,10 +20,7 @@ namespace lifeline::detail {
 /// checkpoints.
 class SnapshotService {
  public:
-  struct Query {
-    SnapshotId snapshot;
-    bool stops_workers = false;  ///< `snapshot` starts after the wave.
-  };
+  using Query = SnapshotQuery;
   using Summary = std::vector<SavedShard>;
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;
   static constexpr MessageType reply_type = MessageType::snapshot_wave_reply;
