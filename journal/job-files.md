@@ -33,8 +33,9 @@ before it. The end of a job reads two files, where it read every batch.
 Deleting batches frees their numbers, so a paused writer can create an old one again. Only the highest number counts, and a writer confirms
 it after it has opened the file. A replacement of the file waits in the batch directory, where the writer of any later batch deletes it.
 
-Rewriting the file from the result at each end would be simpler. But an instance that a restart has repeated can have another witness there,
-and `tail -f` would lose the file.
+Rewriting the file from the result at each end would be simpler, but `tail -f` would lose the file. My first version never compared the two,
+and a tester showed a line of corrected input that stayed wrong. The end now appends the missing lines, and then replaces the file only if an
+outcome differs.
 
 Release 0.4.0's plain batches are adopted if the file equals their concatenation.
 

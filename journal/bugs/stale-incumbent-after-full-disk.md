@@ -11,4 +11,4 @@ its exit. Each file has its own warning.
 
 **Cost.** A read of progress.json for each sample.
 
-**Test.** `test_failed_write_of_the_last_incumbent_is_repeated`.
+**Test.** `test_failed_write_of_the_last_report_is_repeated`.

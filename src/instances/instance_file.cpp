@@ -25,6 +25,7 @@ constexpr unsigned max_attempt_count = 1000;
 /// The first record of a batch file. The second one has the lines.
 struct BatchHeader {
   std::uint64_t lineage = 0;
+  std::optional<std::uint64_t> search_fingerprint;
   std::uint64_t offset = 0;
   std::string prefix_checksum;
 };
@@ -44,11 +45,17 @@ void visit_lines(std::string_view text, const auto& visit_line) {
   }
 }
 
-/// A job whose job.json was lost has no arguments, and its problem file can be lost instead.
+/// The number of tasks varies between two searches for the same result.
+std::string_view get_outcome(std::string_view line) {
+  line = line.substr(0, line.rfind('}'));
+  const std::string_view text = line.substr(0, line.find_last_not_of("0123456789") + 1);
+  return text.ends_with(R"(,"task_count":)") ? text : line;
+}
+
+/// A job whose job.json was lost has no invocation.
 bool has_instances(const JobDirectory& directory, const Fingerprints& fingerprints) {
-  const auto& arguments = fingerprints.invocation.arguments;
-  if (std::ranges::count(arguments, instances_argument_name, &Invocation::Argument::name) > 0) {
-    return true;
+  if (const Invocation& invocation = fingerprints.invocation; !invocation.program.empty()) {
+    return std::ranges::count(invocation.arguments, instances_argument_name, &Invocation::Argument::name) > 0;
   }
   const std::filesystem::path problem_path = directory.get_problem_path(fingerprints.problem);
   if (!try_read_status(problem_path)) {
@@ -67,8 +74,10 @@ void InstanceFile::Prefix::add_lines(std::string_view lines) {
               [this](std::string_view line) { checksum = compute_fingerprint(checksum.append(line)); });
 }
 
-InstanceFile::InstanceFile(const JobDirectory& directory, JobId job_id)
+InstanceFile::InstanceFile(const JobDirectory& directory, JobId job_id,
+                           std::optional<std::uint64_t> search_fingerprint)
     : lineage_(job_id.lineage),
+      search_fingerprint_(search_fingerprint),
       path_(directory.get_path() / "instances.jsonl"),
       batch_directory_(directory.get_path() / "instance-batches") {}
 
@@ -103,7 +112,15 @@ void InstanceFile::complete_file(const JobDirectory& directory, const ResultDocu
       return;
     }
     InstanceFile file(directory, fingerprints.job_id);
-    if (file.append_lines(get_json_member(get_json_member(document.text, R"("result")"), R"("instances")"))) {
+    const std::string_view lines =
+        get_json_member(get_json_member(document.text, R"("result")"), R"("instances")");
+    // A reader that has the file open gets every instance, also if the file is then replaced.
+    bool has_changed = file.append_lines(lines);
+    if (!file.has_outcomes(lines)) {  // A restart has repeated an instance, with another witness or build.
+      file.create_batch({});
+      has_changed = file.append_lines(lines);
+    }
+    if (has_changed) {
       file.create_batch({.prefix = file.verified_prefix_, .lines = {}});  // The last one may have all lines.
       file.append_lines("");
       sync_path(directory.get_path());
@@ -114,6 +131,16 @@ void InstanceFile::complete_file(const JobDirectory& directory, const ResultDocu
                     "command stores them",
                     error.what()));
   }
+}
+
+bool InstanceFile::has_outcomes(std::string_view lines) const {
+  const std::vector<std::string_view> elements = split_json_array(lines).value();
+  bool has_all = true;
+  visit_lines(read_range(0, verified_prefix_.size), [&](std::string_view line) {
+    const InstanceIndex index = parse_line_index(line);
+    has_all = has_all && index < elements.size() && get_outcome(line) == get_outcome(elements[index]);
+  });
+  return has_all;
 }
 
 void InstanceFile::delete_lines() const {
@@ -159,7 +186,9 @@ std::optional<InstanceFile::Batch> InstanceFile::read_batch(std::uint64_t number
   try {
     const std::string contents = read_file_if_present(get_batch_path(number)).value_or("");
     if (const std::vector<BytesView> records = decode_record_file(contents).records; records.size() == 2) {
-      if (auto header = decode<BatchHeader>(records.front()); header.lineage == lineage_) {
+      if (auto header = decode<BatchHeader>(records.front());
+          header.lineage == lineage_ && (!search_fingerprint_ || !header.search_fingerprint ||
+                                         header.search_fingerprint == search_fingerprint_)) {
         return Batch{.prefix = {.size = header.offset, .checksum = std::move(header.prefix_checksum)},
                      .lines = std::string(records.back())};
       }
@@ -241,8 +270,10 @@ void InstanceFile::create_batch(const Batch& batch) const {
   if (batch_count_ == 0 && create_directory_exclusively(batch_directory_)) {
     sync_path(batch_directory_.parent_path());
   }
-  const BatchHeader header{
-      .lineage = lineage_, .offset = batch.prefix.size, .prefix_checksum = batch.prefix.checksum};
+  const BatchHeader header{.lineage = lineage_,
+                           .search_fingerprint = search_fingerprint_,
+                           .offset = batch.prefix.size,
+                           .prefix_checksum = batch.prefix.checksum};
   try {
     create_file_exclusively(get_batch_path(batch_count_), encode_record_file({encode(header), batch.lines}),
                             {.is_durable = true});

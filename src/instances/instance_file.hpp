@@ -19,14 +19,17 @@ namespace lifeline::detail {
 /// The functions throw std::system_error.
 class InstanceFile {
  public:
-  explicit InstanceFile(const JobDirectory& directory, JobId job_id = {});
+  /// The lines of a run with another `search_fingerprint` count as those of another job.
+  explicit InstanceFile(const JobDirectory& directory, JobId job_id = {},
+                        std::optional<std::uint64_t> search_fingerprint = std::nullopt);
 
   /// Verifies the file, and appends the elements of the JSON array `lines` whose instances have no line yet.
   /// Empty text has none. Returns whether there was such an element.
   bool append_lines(std::string_view lines);
 
-  /// If `document` is the result of a job with instances that `directory` holds, verifies and completes the
-  /// file. Changes nothing if that is intact. Reports an error as a warning, since the result has all lines.
+  /// If `document` is the result of a job with instances that `directory` holds, makes the file have its
+  /// lines, apart from their task counts. Changes nothing if it has them. Reports an error as a warning,
+  /// since the result has all lines.
   static void complete_file(const JobDirectory& directory, const ResultDocument& document);
 
   /// For a job without members whose instances all start again.
@@ -50,6 +53,8 @@ class InstanceFile {
     std::string lines;
   };
 
+  /// Whether each line of the file has the outcome of that element of the JSON array `lines`, by index.
+  [[nodiscard]] bool has_outcomes(std::string_view lines) const;
   /// Makes the file end with the latest batch. Returns false if it must be called again.
   bool apply_latest_batch();
   /// Returns nothing if the batch is absent, damaged or another job's.
@@ -67,6 +72,7 @@ class InstanceFile {
   [[nodiscard]] bool has_line(std::string_view line) const;
 
   std::uint64_t lineage_;
+  std::optional<std::uint64_t> search_fingerprint_;
   std::filesystem::path path_;
   std::filesystem::path batch_directory_;
   std::uint64_t batch_count_ = 0;  ///< Including the deleted ones.

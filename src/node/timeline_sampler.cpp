@@ -38,7 +38,7 @@ TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, c
 
 void TimelineSampler::on_view(const TreePosition& position) {
   if (observer_ != nullptr) {
-    observer_->set_job_id(context_.get_job().fingerprints.job_id);
+    observer_->set_job(context_.get_job());
   }
   wave_.on_view(position);
   const View& view = context_.get_view();

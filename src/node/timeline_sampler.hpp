@@ -17,7 +17,7 @@ class TimelineObserver {
   [[nodiscard]] virtual std::uint64_t get_unix_time_ns() const = 0;
 
   /// Precedes the other calls for a run.
-  virtual void set_job_id(JobId /*job_id*/) {}
+  virtual void set_job(const JobDefinition& /*job*/) {}
 
   /// `is_own` is true on the one node that took the sample. The others receive it with the next wave.
   virtual void on_sample(const TimelineSample& sample, bool is_own) = 0;

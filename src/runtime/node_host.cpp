@@ -35,12 +35,20 @@ DirectoryState NodeHost::read_directory_state() {
 }
 
 ResultDocument NodeHost::record_result(ResultDocument document) const {
-  if (settings_.has_shared_directory()) {
-    InstanceFile::complete_file(directory_, document);
+  if (!settings_.is_job_directory_current()) {
+    return directory_.record_private_result(std::move(document), earlier_result_fingerprint_);
   }
-  return settings_.is_job_directory_current()
-             ? directory_.record_result(std::move(document))
-             : directory_.record_private_result(std::move(document), earlier_result_fingerprint_);
+  if (!settings_.has_shared_directory()) {
+    return directory_.record_result(std::move(document));
+  }
+  // The lines precede the result, for which their readers wait, unless a later run may have another one.
+  if (!try_read_status(directory_.get_run_path(document.run_number + 1))) {
+    InstanceFile::complete_file(directory_, document);
+    return directory_.record_result(std::move(document));
+  }
+  ResultDocument stored_result = directory_.record_result(std::move(document));
+  InstanceFile::complete_file(directory_, stored_result);
+  return stored_result;
 }
 
 }  // namespace lifeline::detail

@@ -20,6 +20,11 @@ std::uint64_t TimelineRecorder::get_unix_time_ns() const {
   return detail::get_unix_time_ns();
 }
 
+void TimelineRecorder::set_job(const JobDefinition& job) {
+  job_id_ = job.fingerprints.job_id;
+  search_fingerprint_ = job.search_fingerprint;
+}
+
 void TimelineRecorder::on_sample(const TimelineSample& sample, bool is_own) {
   timeline_.push_back(sample);
   if (timeline_.size() == max_sample_count) {
@@ -67,20 +72,22 @@ void TimelineRecorder::post_report_write() {
     return;
   }
   post_write(
-      [this, write_number = ++report_write_count_](JobId job_id) {
+      [this, search_fingerprint = search_fingerprint_, write_number = ++report_write_count_](JobId job_id) {
         if (write_number == report_write_count_) {  // Otherwise a later write is queued.
-          write_report(job_id, *get_latest_report());
+          write_report(job_id, search_fingerprint, *get_latest_report());
         }
       },
       report->progress.instances.empty() ? "the stored incumbent is outdated"
                                          : "instances.jsonl is outdated");
 }
 
-void TimelineRecorder::write_report(JobId job_id, ProgressReport report) {
+void TimelineRecorder::write_report(JobId job_id, std::optional<std::uint64_t> search_fingerprint,
+                                    ProgressReport report) {
   const std::string lines = std::exchange(report.progress.ended_instances, {});
   if (!report.progress.instances.empty() && is_directory_shared_) {  // R71
     directory_->check_run_is_latest(report.run_number);
-    InstanceFile& file = instance_file_ ? *instance_file_ : instance_file_.emplace(*directory_, job_id);
+    InstanceFile& file =
+        instance_file_ ? *instance_file_ : instance_file_.emplace(*directory_, job_id, search_fingerprint);
     file.append_lines(lines);
     SharedBytes stored_result(encode_stored_instances(file.get_stored_flags()));
     const std::scoped_lock lock(report_mutex_);

@@ -21,7 +21,7 @@ class TimelineRecorder final : public TimelineObserver {
       : directory_(&directory), is_directory_shared_(is_directory_shared), log_(&log) {}
 
   [[nodiscard]] std::uint64_t get_unix_time_ns() const override;
-  void set_job_id(JobId job_id) override { job_id_ = job_id; }
+  void set_job(const JobDefinition& job) override;
   void on_sample(const TimelineSample& sample, bool is_own) override;
   void on_search_report(const ProgressReport& report) override;
   [[nodiscard]] SharedBytes get_stored_result() const override;
@@ -38,7 +38,7 @@ class TimelineRecorder final : public TimelineObserver {
 
   // Both run on the disk thread.
   void write_sample(JobId job_id, const TimelineSample& sample);
-  void write_report(JobId job_id, ProgressReport report);
+  void write_report(JobId job_id, std::optional<std::uint64_t> search_fingerprint, ProgressReport report);
 
   /// Skips `write_file` if the directory holds another job. The literal `consequence` starts the warning if
   /// it throws.
@@ -48,6 +48,7 @@ class TimelineRecorder final : public TimelineObserver {
   bool is_directory_shared_;
   NodeLog* log_;
   JobId job_id_;
+  std::optional<std::uint64_t> search_fingerprint_;
   Timeline timeline_;
   mutable std::mutex report_mutex_;
   std::shared_ptr<const ProgressReport> latest_report_;

@@ -166,6 +166,18 @@ bool is_existing_directory(const std::filesystem::path& path) {
   return status && S_ISDIR(status->st_mode);
 }
 
+/// Their names must survive a power failure, like the snapshots below them. A directory need not be readable.
+void create_parent_directories(const std::filesystem::path& path) {
+  std::filesystem::path parent;
+  for (const std::filesystem::path& name : path.parent_path()) {
+    parent /= name;
+    if (!std::filesystem::exists(parent) && create_directory_exclusively(parent, ACCESSPERMS) &&
+        get_file_system().check_access(parent / "..", R_OK) == 0) {
+      sync_path(parent / "..");
+    }
+  }
+}
+
 /// Whether `code` says that a path is unsuitable, and not that its file system has failed or is full.
 bool is_path_error(const std::error_code& code) {
   constexpr std::array codes{EACCES, EEXIST, EINVAL, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM, EROFS};
@@ -348,7 +360,7 @@ std::filesystem::path JobDirectory::get_problem_path(const std::string& fingerpr
 void JobDirectory::create_directory() const {
   try {
     const std::filesystem::path path = path_.has_filename() ? path_ : path_.parent_path();
-    std::filesystem::create_directories(path.parent_path());
+    create_parent_directories(path);
     if (!create_directory_exclusively(path, 0700) && !is_existing_directory(path)) {
       throw std::system_error(ENOTDIR, std::generic_category());
     }

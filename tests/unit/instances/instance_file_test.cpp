@@ -7,6 +7,7 @@
 #include <sstream>
 #include <thread>
 
+#include "instances/instance_list.hpp"
 #include "os/files.hpp"
 
 namespace lifeline::detail {
@@ -80,6 +81,33 @@ TEST_F(InstanceFileTest, LinesOfAnotherJobAreReplaced) {
       .append_lines(R"([{"index":0,"a":7},{"index":3,"a":7}])");
   make_writer().append_lines(three_lines);
   EXPECT_EQ(read_file(get_file_path()), three_lines_text);
+}
+
+TEST_F(InstanceFileTest, LinesOfOtherDerivedDataAreReplaced) {
+  const JobDirectory directory(get_file_path().parent_path());
+  InstanceFile(directory, {}, 1).append_lines(R"([{"index":0,"a":7}])");
+  InstanceFile(directory, {}, 1).append_lines("");
+  EXPECT_NE(read_file(get_file_path()), "");
+  InstanceFile(directory, {}, 2).append_lines("");
+  EXPECT_EQ(read_file(get_file_path()), "");
+}
+
+TEST_F(InstanceFileTest, ResultReplacesALineWithAnotherOutcome) {
+  const std::string stored_line = R"({"index":0,"result":{"task_count":1},"task_count":5})";
+  for (const auto& [final_line, is_replaced] :
+       {std::pair{R"({"index":0,"result":{"task_count":1},"task_count":60})", false},
+        std::pair{R"({"index":0,"result":{"task_count":2},"task_count":5})", true},
+        std::pair{R"({"index":0,"error":"1"})", true}}) {
+    make_writer().delete_lines();
+    make_writer().append_lines(fmt::format("[{}]", stored_line));
+    ResultDocument document;
+    document.state = RunState::finished;
+    document.text = fmt::format(R"({{"result":{{"instances":[{}]}}}})", final_line);
+    document.fingerprints.invocation.program = "program";
+    document.fingerprints.invocation.arguments.emplace_back().name = instances_argument_name;
+    InstanceFile::complete_file(JobDirectory(get_file_path().parent_path()), document);
+    EXPECT_EQ(read_file(get_file_path()), (is_replaced ? final_line : stored_line) + "\n");
+  }
 }
 
 TEST_F(InstanceFileTest, ConcurrentWritersStoreEachInstanceOnce) {
