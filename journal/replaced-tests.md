@@ -293,3 +293,23 @@ more under load. An eviction still fails it. `test_joiner_behind_a_slow_link_lea
 
 The checker `client liveness` [now allows the pause](bugs/checker-blames-pause-between-snapshots.md) after a snapshot of over 20 s. That is looser by design, and a new mutation tests its deadline.
 The NFS scenario `memory.check_throttling_limit` became an expected failure with unchanged limits. It failed on both NFS versions at d69609d1, where four nodes had run the task within the 45 s on version 3. With 150 s, one job failed by name, and in the other the task stalled all five nodes.
+
+## Expected failures accept only their symptom
+
+Several expected failures excused any failure: a crash, a hang or another wrong value. `assert_promise` now takes the known symptom, the `cluster` fixture fails an expected failure in which a process crashed,
+and `test_expected_failures_use_the_helpers_that_check_their_symptom` forbids `pytest.xfail` and a bare skip elsewhere.
+
+| Tests | Excused before | Excused now |
+|---|---|---|
+| Those of `assert_exit_promise` | Any exit code | Exit code 1 with the known error |
+| Late joiners, leavers and results | Also no join, exit or result | Only the delay, after the event has come |
+| A visited mark, an early child signal, a NaN key, a rolled-back task's worker | Any failure | The known wrong value or wait |
+| `test_proposals_to_many_records_evict_no_node` | Any run over 20 s | A right result within 240 s |
+| `test_joiner_behind_a_slow_link_leaves` | A crashed joiner; the first case waited twice | A joiner that is still a member; one timeout |
+| `test_efficiency_is_85_percent_with_frequent_pauses` | A wrong result | An efficiency from 50% to 85% |
+| The throttling limit on NFS | Any failure of the guest | Running nodes without a result |
+| Simulated stalls behind broken links, and the late final snapshot | Any latency | Up to 16 s (measured: 11.2), 80 s (62.3) and 4 s (2.6), after the run has finished |
+| Simulated leaves on slow links | Any lost run or missing snapshot | One with a leaver that missed its notice |
+| `client liveness` | A pause as long as the last snapshot | The service's own pause, at most 1.5 times the snapshot before it |
+
+`test_check_accepts_finish` requires a verdict with its exit code, and the late replacements' test no longer skips after a crash.

@@ -235,7 +235,10 @@ void ObjectChecker::on_view(const View& view) {
   if (view.recovery.settled_snapshot > settled_snapshot_) {
     settled_snapshot_ = view.recovery.settled_snapshot;
     const Duration duration = cluster_->get_time() - start_times_.lower_bound(settled_snapshot_)->second;
-    pause_end_time_ = cluster_->get_time() + duration;
+    const Duration shorter_duration = std::min(duration, std::exchange(previous_duration_, duration));
+    pause_end_time_ =
+        cluster_->get_time() +
+        (view.recovery.is_snapshot_failing() ? duration : std::min(duration, shorter_duration * 3 / 2));
   }
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);

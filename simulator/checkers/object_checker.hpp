@@ -74,6 +74,7 @@ class ObjectChecker final : public Observer {
   Time disk_wait_time_{};  ///< The latest time at which the disk explained the wait of a client.
   SnapshotId settled_snapshot_{};
   Time pause_end_time_{};  ///< Snapshots run for at most half of the time, so a pause follows each.
+  Duration previous_duration_ = Duration::max();  ///< A single long snapshot causes no long pause.
   Time snapshot_start_deadline_{};
 };
 

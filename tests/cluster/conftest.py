@@ -16,6 +16,7 @@ from cluster import Cluster  # noqa: E402
 from controlled_search import ControlledSearch  # noqa: E402
 
 HAS_FAILED = pytest.StashKey[bool]()
+CRASH_SIGNALS = [signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT]
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -25,9 +26,19 @@ def pytest_configure(config: pytest.Config) -> None:
         signal.signal(signal.SIGHUP, lambda _signal_number, _frame: None)
 
 
-@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def fail_after_crash(report: Any, cluster: Any) -> None:
+    """An expected failure excuses no crash."""
+    crashed = [process for process in cluster.processes if -(process.get_exit_code() or 0) in CRASH_SIGNALS]
+    if crashed:
+        del report.wasxfail
+        report.outcome, report.longrepr = "failed", f"{crashed} crashed during an expected failure"
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)  # type: ignore[misc]
 def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, None]:
     report = (yield).get_result()
+    if hasattr(report, "wasxfail") and isinstance(item.funcargs.get("cluster"), Cluster):
+        fail_after_crash(report, item.funcargs["cluster"])
     if report.when == "call" and report.failed and isinstance(item.funcargs.get("cluster"), Cluster):
         item.stash[HAS_FAILED] = True
         cluster: Any = item.funcargs["cluster"]

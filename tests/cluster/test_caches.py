@@ -5,7 +5,8 @@ import signal
 
 import pytest
 
-from processes import wait_until
+from outages.known_issues.known_issue import assert_promise, mark_known_issue
+from processes import poll_condition, wait_until
 
 PROGRAM = "lifeline-cache-search"
 ROUND_COUNT = 3
@@ -30,7 +31,7 @@ def test_fenced_node_sees_no_entry_of_its_abandoned_task(cluster):
     assert (cluster.directory / "inserted").exists()
 
 
-@pytest.mark.xfail(reason="a rolled-back task keeps its worker until it returns", strict=True)
+@mark_known_issue("a rolled-back task keeps its worker until it returns", is_deterministic=True)
 def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(cluster):
     cluster.program = PROGRAM
     arguments = ["--control", cluster.directory, "--lease-ms", 1000]
@@ -42,10 +43,10 @@ def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(clus
     cluster.wait_for_members(other_nodes)
     cluster.signal_nodes([working_node], signal.SIGCONT)
     cluster.wait_for_members(cluster.nodes)
-    try:
-        wait_until((cluster.directory / "repeated").exists, "the repetition of the root", 2)
-    finally:
-        cluster.kill_processes()
+    is_repeated = poll_condition((cluster.directory / "repeated").exists, 2)
+    is_waiting = all(node.is_running() for node in cluster.nodes) and not cluster.has_ended()
+    cluster.kill_processes()
+    assert_promise(is_repeated, "the root is not repeated within 2 s", is_waiting)
 
 
 @pytest.mark.parametrize(

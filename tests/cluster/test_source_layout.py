@@ -31,3 +31,10 @@ def test_no_type_is_defined_in_two_files():
                 paths_by_name[name].add(path)
     assert "lifeline::detail::View" in paths_by_name
     assert {name: paths for name, paths in paths_by_name.items() if len(paths) > 1} == {}
+
+
+def test_expected_failures_use_the_helpers_that_check_their_symptom():
+    forbidden_pattern = re.compile(r"pytest(\.mark)?\.xfail|GTEST_SKIP\(\) << \"Known")
+    paths = [path for pattern in ("*.py", "*.?pp") for path in (PROJECT_DIRECTORY / "tests").rglob(pattern)]
+    names = [path.name for path in paths if forbidden_pattern.search(path.read_text())]
+    assert sorted(names) == ["known_issue.hpp", "known_issue.py"]

@@ -97,7 +97,9 @@ def test_finish_ends_each_round_without_its_other_tasks(cluster, log_path, comma
 def test_check_accepts_finish(cluster, log_path):
     open_gate(log_path)
     process = cluster.run_process(PROGRAM, "check", "finish", 100, log_path, "--rounds", 2)
-    assert "every task repeated: equal" in process.read_stdout() and process.get_exit_code() != 1
+    assert "every task repeated: equal" in process.read_stdout()
+    verdict = process.read_stdout().splitlines()[-1].split(":")[0]
+    assert (verdict, process.get_exit_code()) in [("PASSED", 0), ("INCONCLUSIVE", 2)]
 
 
 @pytest.mark.parametrize("signal_number", [None, signal.SIGTERM, signal.SIGKILL])

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from outages.known_issues.known_issue import assert_promise, mark_known_issue
 from processes import BIN_DIRECTORY
 
 PROGRAM = BIN_DIRECTORY / "lifeline-value-search"
@@ -21,8 +22,9 @@ def test_array_on_the_heap_that_exceeds_the_stack_limit(cluster, monkeypatch, co
     assert (result["optimum"] if location == "witness" else result) == expected
 
 
-@pytest.mark.xfail(reason="std::map merges the NaN with another key before the runtime sees it", strict=True)
+@mark_known_issue("std::map merges the NaN with another key before the runtime sees it", True)
 def test_nan_key_in_a_map_that_is_not_empty_fails_the_job(cluster, monkeypatch):
     monkeypatch.setenv("LIFELINE_TEST_NAN_KEY", "1")
     process = cluster.run_process(PROGRAM.name, "sequential")
-    assert (process.get_exit_code(), "NaN" in process.read_stderr()) == (1, True)
+    is_refused = process.get_exit_code() == 1 and "NaN" in process.read_stderr()
+    assert_promise(is_refused, process.read_stderr(), process.get_exit_code() == 0)

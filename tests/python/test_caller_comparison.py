@@ -130,8 +130,7 @@ def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
         result = lifeline.run(Calls(add_weight, range(100)), workers=1).result
     except lifeline.InputError:
         return
-    assert result in (1, 7)
-    assert_promise(result == 7, "the node has used its own weight")
+    assert_promise(result == 7, "the node has used its own weight", result == 1)
 
 
 @pytest.mark.parametrize("make_buffer", [lambda: [0], lambda: numpy.zeros(1)], ids=["list", "array"])

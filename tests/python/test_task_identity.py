@@ -182,7 +182,7 @@ class LateCache(lifeline.Search):
 def test_late_task_keeps_the_identity_of_a_changed_object():
     ((is_equal, is_identical),) = lifeline.run(LateCache(), workers=1).result
     assert is_equal
-    assert_promise(is_identical, "the task has a copy of the model")
+    assert_promise(is_identical, "the task has a copy of the model", has_known_symptom=is_equal)
 
 
 class Board:

@@ -1,6 +1,7 @@
 // The named scenarios of rules R52 and R53: leaves whose state exceeds what the links carry within a notice.
 #include <gmock/gmock.h>
 
+#include "../unit/known_issue.hpp"
 #include "object_store/messages.hpp"
 #include "scenario.hpp"
 
@@ -117,17 +118,20 @@ TEST_P(HandoverOrder, WritesOnLinksOf2MegabytesPerSecondAreRestored) {
   }
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
   start_large_run();
   const ProcessList leavers = reclaim_half();
   write_during_notice();
   const RunStatus status = finish_run();
-  if (status == RunStatus::lost) {
-    GTEST_SKIP() << "Known issue: the first copies miss the notice";
+  if (status == RunStatus::finished) {
+    expect_leaves(leavers);
   }
-  EXPECT_EQ(status, RunStatus::finished);
-  expect_leaves(leavers);
+  const bool has_late_leaver = std::ranges::any_of(leavers, [](const Process* leaver) {
+    const std::optional<NodeExit>& exit = leaver->get_history().exit;
+    return !exit || exit->reason != ExitReason::left;
+  });
+  excuse_known_symptom(status == RunStatus::finished, status == RunStatus::lost && has_late_leaver,
+                       "the first copies miss the notice");
 }
 
 // One seed, because a run holds about 1 GB.

@@ -181,10 +181,7 @@ TEST_P(KnownDelays, ReturnAfterTheRepairOfALinkStallsNoOperation) {
 TEST_P(KnownDelays, ReturnBehindABrokenLinkStallsNoOperation) {
   const Duration latency = measure_latency_after_eviction(20s);
   ASSERT_EQ(finish_run(), RunStatus::finished);
-  if (latency >= max_delay) {
-    GTEST_SKIP() << "Known issue: a return of the evicted endpoint stalls an operation for "
-                 << to_seconds(latency) << " s";
-  }
+  excuse_known_delay(latency, max_delay - 1ns, 4s, "a return of the evicted endpoint stalls an operation");
 }
 
 TEST_P(KnownDelays, SlowLinksWithoutCopiesDelayNoFinalSnapshot) {
@@ -204,10 +201,7 @@ TEST_P(KnownDelays, QueuedCopiesDelayNoFinalSnapshot) {
   get_faults().reclaim_processes(later_leavers);
   const Duration snapshot_time = measure_final_snapshot_time();
   ASSERT_EQ(finish_run(), RunStatus::suspended);
-  if (snapshot_time >= max_delay) {
-    GTEST_SKIP() << "Known issue: the final snapshot waits behind the queued copies for "
-                 << to_seconds(snapshot_time) << " s";
-  }
+  excuse_known_delay(snapshot_time, max_delay - 1ns, 4s, "the final snapshot waits behind the queued copies");
 }
 
 TEST_P(KnownDelays, BackupsThatCrashAfterTheEvictionOfADepartedJoinerLoseNoShard) {

@@ -1,5 +1,6 @@
 // The named scenarios of rules R149 to R155 and R160: two groups of nodes cannot reach each other, and a
 // third reaches both.
+#include "../unit/known_issue.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -54,32 +55,38 @@ class PartialPartition : public Scenario {
     });
   }
 
-  /// Returns whether each insertion of the next 20 s takes at most 8 s.
-  bool has_bounded_latency() {
+  /// Returns the time until all replies have arrived.
+  Duration measure_insertion() {
+    const Time start_time = get_cluster().get_time();
+    EXPECT_TRUE(insert_values(8, 120s));
+    return get_cluster().get_time() - start_time;
+  }
+
+  /// Returns the longest time of an insertion in the next 20 s.
+  Duration measure_latency() {
+    Duration latency{};
     for (const Time end_time = get_cluster().get_time() + 20s; get_cluster().get_time() < end_time;) {
-      if (!insert_values(8, 8s)) {
-        return false;
-      }
+      latency = std::max(latency, measure_insertion());
       get_cluster().run_for(1s);
     }
-    return true;
+    return latency;
   }
 
   /// For a client without calls on objects that tasks update, which would wait for snapshots.
-  bool has_bounded_latency_for_idle_client() {
+  Duration measure_latency_of_idle_client() {
     idle_client_.emplace(get_cluster());
-    return has_bounded_latency();
+    return measure_latency();
   }
 
-  /// Returns whether shards of 4 MiB answer within 40 s of a partition that lasts for 50 s.
-  bool insert_into_large_shards(double bytes_per_second) {
+  /// Returns the time in which shards of 4 MiB answer during a partition that lasts for 50 s.
+  Duration insert_into_large_shards(double bytes_per_second) {
     get_settings().job.object_shard_count = 2;
     const ProcessList nodes = start_run_with_clients(9);
     EXPECT_TRUE(insert_values(std::size_t{32} << 10U, 8s));
     get_cluster().run_for(2s);
     get_faults().limit_links(nodes, 50s, bytes_per_second);
     break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6], nodes[7], nodes[8]}, 50s);
-    return insert_values(8, 40s);
+    return measure_insertion();
   }
 
   /// The staying node cannot reach one leaver. Returns whether all leavers have left within their notice.
@@ -129,7 +136,7 @@ class PartialPartition : public Scenario {
     get_faults().limit_links(nodes, 15s, bytes_per_second);
     break_links({nodes[4], nodes[5], nodes[6]}, {nodes[0], nodes[1], nodes[2], nodes[3]}, 15s);
     get_cluster().run_for(1s);
-    get_faults().reclaim_processes(nodes);
+    get_faults().reclaim_processes(reclaimed_nodes_ = nodes);
     return finish_run() != RunStatus::finished && get_view().has_final_snapshot();
   }
 
@@ -155,6 +162,8 @@ class PartialPartition : public Scenario {
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
 
+  ProcessList reclaimed_nodes_;
+
  private:
   std::optional<ModelClient> idle_client_;  ///< Replaces the busy client in insert_values.
 };
@@ -162,25 +171,23 @@ class PartialPartition : public Scenario {
 TEST_P(PartialPartition, R149ShardsServeWhileTwoRacksLackTheirLink) {
   const ProcessList nodes = start_run_with_clients(7);
   break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6]}, 30s);
-  EXPECT_TRUE(has_bounded_latency_for_idle_client());
+  EXPECT_LE(measure_latency_of_idle_client(), 8s);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(PartialPartition, R150R151ShardsServeWhileMostVotersCannotReachTheirReplicas) {
   const ProcessList nodes = start_run_with_clients(9);
   break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6], nodes[7], nodes[8]}, 30s);
-  EXPECT_TRUE(has_bounded_latency_for_idle_client());
+  EXPECT_LE(measure_latency_of_idle_client(), 8s);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(PartialPartition, BusyClientIsServedWhileTwoRacksLackTheirLink) {
   const ProcessList nodes = start_run_with_clients(7);
   break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6]}, 30s);
-  const bool is_bounded = has_bounded_latency();
+  const Duration latency = measure_latency();
   ASSERT_EQ(finish_run(), RunStatus::finished);
-  if (!is_bounded) {
-    GTEST_SKIP() << "Known issue: the insertions queue behind calls that wait for snapshots";
-  }
+  excuse_known_delay(latency, 8s, 16s, "the insertions queue behind calls that wait for snapshots");
 }
 
 TEST_P(PartialPartition, R149AllNodesLeaveWhileTwoRacksLackTheirLink) {
@@ -206,15 +213,14 @@ TEST_P(PartialPartition, R149JoinersCannotReachThreeLeavers) {
 }
 
 TEST_P(PartialPartition, R149LargeShardsServeOnFastLinks) {
-  EXPECT_TRUE(insert_into_large_shards(1e7));
+  EXPECT_LE(insert_into_large_shards(1e7), 40s);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(PartialPartition, LargeShardsServeOnSlowLinks) {
-  if (!insert_into_large_shards(5e5)) {
-    GTEST_SKIP() << "Known issue: each eviction cancels a copy to a relay that takes over two leases";
-  }
-  EXPECT_EQ(finish_run(), RunStatus::finished);
+  const Duration latency = insert_into_large_shards(5e5);
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  excuse_known_delay(latency, 40s, 80s, "each eviction cancels a copy to a relay that takes over two leases");
 }
 
 TEST_P(PartialPartition, R152EvictedLeaversReturnAsLeavers) {
@@ -323,9 +329,14 @@ TEST_P(PartialPartition, R160LeaverWithoutReplicasRemainsAsARelay) {
 }
 
 TEST_P(PartialPartition, AllNodesLeaveBesideARelayOnSlowLinks) {
-  if (!reclaim_all_during_rack_partition(4e6)) {
-    GTEST_SKIP() << "Known issue: the copies to the only relay and the final snapshot miss the notice";
-  }
+  const bool is_saved = reclaim_all_during_rack_partition(4e6);
+  const auto is_late = [](const Process* process) {
+    const std::optional<NodeExit>& exit = process->get_history().exit;
+    return !exit || exit->reason != ExitReason::left;
+  };
+  excuse_known_symptom(is_saved,
+                       get_view().are_all_leaving() && std::ranges::any_of(reclaimed_nodes_, is_late),
+                       "the copies to the only relay and the final snapshot miss the notice");
 }
 
 class UninformedLeaver : public PartialPartition {};
@@ -340,11 +351,9 @@ class OverlappingReturns : public PartialPartition {};
 TEST_P(OverlappingReturns, DelayNoCallBeyond8Seconds) {
   const ProcessList nodes = start_run_with_clients(7);
   break_links({nodes[0], nodes[1], nodes[2]}, {nodes[3], nodes[5], nodes[6]}, 30s);
-  const bool is_bounded = has_bounded_latency_for_idle_client();
+  const Duration latency = measure_latency_of_idle_client();
   ASSERT_EQ(finish_run(), RunStatus::finished);
-  if (!is_bounded) {
-    GTEST_SKIP() << "Known issue: the evicted nodes return in turn, and their stalls overlap";
-  }
+  excuse_known_delay(latency, 8s, 16s, "the evicted nodes return in turn, and their stalls overlap");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingReturns, testing::Values<std::uint64_t>(68, 202));

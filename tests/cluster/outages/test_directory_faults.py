@@ -216,7 +216,8 @@ def test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left(cl
     node = cluster.start_node("--join-timeout-s", 3)
     wait_until(lambda: node.read_events("joined") or not node.is_running(), f"the join or the exit of {node}")
     cluster.kill_processes()
-    assert_promise(node.read_events("joined"), node.read_stderr())
+    stderr = node.read_stderr()
+    assert_promise(node.read_events("joined"), stderr, "the contact file may be out of date" in stderr)
 
 
 @pytest.mark.parametrize("command", ["node", "run"])

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from known_issues.known_issue import assert_time_promise, mark_known_issue
 from processes import get_single_cpu_prefix, poll_condition, throttle_process
 from scripted_job import list_events, select_typed_search, start_script, wait_for_blocked_task
 
@@ -47,13 +48,13 @@ def test_proposal_of_a_large_witness_evicts_no_node(cluster):
     assert_result_without_eviction(cluster, 12)
 
 
+@mark_known_issue("every node caches every proposed record, which takes too much CPU time", False)
 def test_proposals_to_many_records_evict_no_node(cluster):
     cluster.command_prefix = get_single_cpu_prefix()
     start_script(cluster, 3, "record_family", "--count", 300)
-    poll_condition(lambda: cluster.has_ended() or list_events(cluster, "evicted"), 20)
-    if not cluster.has_ended() and not list_events(cluster, "evicted"):
-        pytest.xfail("every node caches every proposed record, which takes too much CPU time")
-    assert_result_without_eviction(cluster, 300)
+    start_time = time.monotonic()
+    assert_result_without_eviction(cluster, 300, timeout_s=240)
+    assert_time_promise(time.monotonic() - start_time, 20, 240, "the job")
 
 
 def test_task_with_many_threads_makes_no_straggler(cluster):

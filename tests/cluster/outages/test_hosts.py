@@ -8,7 +8,7 @@ import socket
 import time
 
 import pytest
-from known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issues.known_issue import HAS_TRIGGER, assert_exit_promise, mark_known_issue
 
 from processes import wait_until
 from trees import SMALL_TREE, T1
@@ -155,7 +155,7 @@ def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
     if HAS_TRIGGER:
         assert_result([first_launcher], SMALL_TREE.get_result())
     late_launcher = start_launcher("a", 2, 1, *arguments)
-    assert_promise(late_launcher.wait_for_exit() == 0, late_launcher.read_stderr())
+    assert_exit_promise(late_launcher, "no member of the job answers")
 
 
 def test_killed_job_resumes_with_the_updates_of_its_clients(cluster, start_launcher, start_client):

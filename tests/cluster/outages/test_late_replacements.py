@@ -20,6 +20,8 @@ def test_job_continues_after_a_takeover_by_late_replacements(cluster):
     time.sleep(NOTICE_S * 0.8)
     replacements = cluster.start_nodes(3, worker_count=1)
     exit_codes = [node.wait_for_exit() for node in leavers]
+    for node, exit_code in zip(leavers, exit_codes):
+        assert exit_code in (0, 75) or (exit_code == 1 and "leave timeout" in node.read_stderr()), node
     if exit_codes != [0, 0, 0] or not all(node.read_events("left") for node in leavers):
         pytest.skip(f"the replacements missed the notice; the exit codes of the leavers are {exit_codes}")
     state.wait_until_working(PROGRESS_TIMEOUT_S)

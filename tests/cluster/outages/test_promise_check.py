@@ -7,6 +7,7 @@ import sys
 
 import promise_checks as checks
 import pytest
+from known_issues.known_issue import assert_promise, mark_known_issue
 from namespace_network import is_network_supported
 from run_record import Disruption, NodeProcess, Operation, RunRecord
 
@@ -204,6 +205,7 @@ def test_clock_tolerance_does_not_apply_within_one_client(record):
     assert "stale value" in message
 
 
+@mark_known_issue("with the time of silent nodes, the efficiency is below 85%", is_deterministic=False)
 def test_seeded_run_keeps_every_promise(cluster):
     directory = cluster.directory / "record"
     options = ["--bin-directory", BIN_DIRECTORY, "--duration-s", 50, "--random-seed", 1, directory]
@@ -216,7 +218,6 @@ def test_seeded_run_keeps_every_promise(cluster):
     assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, output
     command.remove("--excuse-silence")
     checker = subprocess.run(command, capture_output=True, text=True)
-    if checker.returncode != 0:
-        # The option excuses nothing else, and all other checks have passed.
-        assert "5 of 6 checks passed" in checker.stdout, checker.stdout + checker.stderr
-        pytest.xfail("with the time of silent nodes, the efficiency is below 85%")
+    # The option excuses nothing else, and all other checks have passed.
+    output = checker.stdout + checker.stderr
+    assert_promise(checker.returncode == 0, output, "5 of 6 checks passed" in checker.stdout)

@@ -6,6 +6,8 @@ import time
 
 import pytest
 
+from cluster import list_member_pids
+from known_issues.known_issue import assert_promise, mark_known_issue
 from processes import DEFAULT_TIMEOUT_S, poll_condition, throttle_process, wait_until
 
 
@@ -53,7 +55,10 @@ def test_cluster_that_is_stopped_as_a_whole_loses_nobody(cluster, search):
     assert cluster.list_evicted_nodes() == []
 
 
-@pytest.mark.parametrize("node_count", [1, 4])
+HIDDEN_STRAGGLER = mark_known_issue("early echoes sometimes hide a straggler among 3 or more nodes", False)
+
+
+@pytest.mark.parametrize("node_count", [1, pytest.param(4, marks=HIDDEN_STRAGGLER)])
 def test_joiner_behind_a_slow_link_leaves(cluster, network, node_count):
     cluster.program = "shared-state-search"
     # Distinct keys keep the link loaded. A repeated one is cached.
@@ -63,9 +68,10 @@ def test_joiner_behind_a_slow_link_leaves(cluster, network, node_count):
     network.namespaces.set_link_rate(len(nodes) + 1, megabits_per_second=10)
     joiner = network.start_node()
     has_left = poll_condition(lambda: joiner.read_events("rejoin_delayed"), DEFAULT_TIMEOUT_S)
-    if node_count > 1 and not has_left:
+    if not has_left:
+        is_member = joiner.is_running() and joiner.pid in list_member_pids(cluster.get_status())
         cluster.kill_processes()
-        pytest.xfail("early echoes sometimes hide a straggler in a job of three or more nodes")
+        assert_promise(has_left, f"the joiner has not left after {DEFAULT_TIMEOUT_S} s", is_member)
     assert "link" in wait_for_removal(cluster, joiner, nodes)
     time.sleep(5)
     assert [entry["pid"] for entry in cluster.wait_for_members(nodes)["slow_nodes"]] == [joiner.pid]

@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issue import HAS_TRIGGER, assert_exit_promise, assert_promise, mark_known_issue
 
 from processes import wait_until
 
@@ -29,7 +29,7 @@ def test_unrelated_kills_during_memory_alerts_do_not_fail_the_job(cluster):
     trigger_path.unlink()
     trigger_path.mkdir()
     node = cluster.start_node()
-    assert_promise(node.wait_for_exit() == 0, node.read_stderr())
+    assert_exit_promise(node, "at least one ran out of memory")
 
 
 @pytest.mark.skipif(os.uname().machine != "x86_64", reason="the task has assembly code for x86-64 only")
@@ -38,5 +38,6 @@ def test_task_that_exits_by_inline_assembly_fails_the_job(cluster):
     cluster.program = "lifeline-user-code-search"
     for _ in range(MAX_CRASH_COUNT + 1):
         cluster.start_node("--fault", "assembly" if HAS_TRIGGER else "_exit").wait_for_exit()
-    assert_promise(cluster.has_ended(), "each further node dies, and the job has no error")
+    has_equal_exits = len({node.get_exit_code() for node in cluster.nodes}) == 1
+    assert_promise(cluster.has_ended(), "each further node dies, and the job has no error", has_equal_exits)
     assert cluster.read_result()["error"].startswith("task_crashed")

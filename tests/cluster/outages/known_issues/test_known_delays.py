@@ -5,9 +5,15 @@ import signal
 import sys
 import time
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issue import (
+    HAS_TRIGGER,
+    assert_exit_promise,
+    assert_promise,
+    assert_time_promise,
+    mark_known_issue,
+)
 
-from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY, get_single_cpu_prefix, poll_condition
+from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY, get_single_cpu_prefix, wait_until
 from scripted_job import (
     MAX_ADD_LAG_S,
     read_sum_during_long_task,
@@ -20,7 +26,7 @@ from scripted_job import (
 def test_add_before_a_long_task_that_adds_first_is_visible_within_10_s(cluster, start_client):
     script = "long_task_after_add_adds" if HAS_TRIGGER else "long_task_after_add"
     _, reply, _ = read_sum_during_long_task(cluster, start_client, script)
-    assert_promise(reply.get("value") == 1, reply)
+    assert_promise(reply.get("value") == 1, reply, reply.get("error") == "not_found")
 
 
 @mark_known_issue("the joiners wait for the timeout of the founder before one of them restarts the job", True)
@@ -31,7 +37,7 @@ def test_joiners_get_work_within_2_s_after_the_loss_of_the_founder(cluster, sear
         (node.wait_for_event("first_task")["unix_time_ns"] - node.start_unix_time_ns) / 1e9
         for node in cluster.start_nodes(4)
     ]
-    assert_promise(max(delays_s) <= 2, f"the first tasks start after {delays_s} s")
+    assert_time_promise(max(delays_s), 2, 30, "the slowest joiner's first task")
 
 
 @mark_known_issue("a silent node contributes nothing until its eviction, and its work is repeated", False)
@@ -44,7 +50,8 @@ def test_efficiency_is_85_percent_with_frequent_pauses(cluster):
     output = cluster.run_process(sys.executable, tool_directory / "check_run.py", "record").read_stdout()
     match = re.search(r"efficiency ([\d.]+)% of all granted time", output)
     assert match, output
-    assert_promise(float(match[1]) >= 85, match[0])
+    assert "PASS: 1. The result is exact" in output and "FAIL: 3." not in output, output
+    assert_promise(float(match[1]) >= 85, match[0], float(match[1]) >= 50)
 
 
 @mark_known_issue("the whole stack of an in-place tree is one chunk, which each checkpoint replicates", False)
@@ -62,10 +69,10 @@ def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
         return busy_pids == {node.pid for node in nodes} and status["task_count"] >= depth
 
     for _ in range(5):
-        assert_promise(poll_condition(are_all_nodes_busy, 30), "no progress at the full depth after 30 s")
+        wait_until(are_all_nodes_busy, "progress at the full depth", 180)
         leaver = nodes.pop(0)
         cluster.signal_nodes([leaver], signal.SIGTERM)
-        assert_promise(leaver.wait_for_exit() == 0, leaver.read_stderr())
+        assert_exit_promise(leaver, "the handover was incomplete at the leave timeout")
         nodes.append(cluster.start_node(*arguments, worker_count=1))
 
 
@@ -81,5 +88,5 @@ def test_add_is_visible_within_10_s_with_a_slow_combine(cluster, start_client):
         start_unix_time_s = (cluster.directory / "start").stat().st_mtime
         latest_add_time_s = max(map(int, client.read_reply().get("value", {})), default=start_unix_time_s)
         lag_s = read_unix_time_s - (latest_add_time_s + 1)
-        assert_promise(lag_s <= MAX_ADD_LAG_S, f"a read lacks the adds of the last {lag_s:.1f} s")
+        assert_time_promise(lag_s, MAX_ADD_LAG_S, 60, "the visibility of an `add`")
         time.sleep(0.5)

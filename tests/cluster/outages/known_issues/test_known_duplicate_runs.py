@@ -17,5 +17,6 @@ def test_members_that_have_left_their_directory_join_its_next_run(cluster, searc
         node = successor
     cluster.start_node(*([] if HAS_TRIGGER else ["--listen", reserved_address])).wait_for_event("joined")
     is_one_run = poll_condition(lambda: len((cluster.get_status() or {}).get("nodes", [])) == 2, 3)
+    has_two_runs = node.is_running() and len(cluster.get_status()["nodes"]) == 1
     cluster.kill_processes()
-    assert_promise(is_one_run, "the member continues the replaced run")
+    assert_promise(is_one_run, "the member continues the replaced run", has_two_runs)

@@ -17,5 +17,4 @@ def test_table_that_is_filled_at_full_speed_fits_while_nodes_join(cluster):
         lambda status: sum(node["object_count"] for node in status["nodes"]) >= key_count * 0.8, "the table"
     )
     peak_mib = max(node.read_peak_memory_mib() for node in nodes)
-    assert peak_mib < 1.5 * limit_mib, "the updates are not paced"
-    assert_promise(peak_mib < limit_mib, f"a node takes {peak_mib:.0f} MiB")
+    assert_promise(peak_mib < limit_mib, f"a node takes {peak_mib:.0f} MiB", peak_mib < 1.5 * limit_mib)

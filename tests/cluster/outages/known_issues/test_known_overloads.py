@@ -3,10 +3,18 @@
 import signal
 import sys
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issue import (
+    HAS_TRIGGER,
+    assert_exit_promise,
+    assert_promise,
+    assert_time_promise,
+    mark_known_issue,
+)
 
 from cluster import DONE_LATENCY_LIMIT_S, NOTICE_S
-from processes import get_single_cpu_prefix, poll_condition
+from processes import DEFAULT_TIMEOUT_S, get_single_cpu_prefix, poll_condition
+
+LATE_HANDOVER_ERROR = "the handover was incomplete at the leave timeout"
 
 
 @mark_known_issue("the time to merge and rebuild a result grows with its size", False)
@@ -17,12 +25,11 @@ def test_large_map_is_reported_within_5_s_on_a_loaded_cpu(cluster):
         cluster.start_process(sys.executable, "-c", "while True: pass")
     arguments = ["--task-count", 2_000_000, "--string-keys", "--key-count", 2**62 if HAS_TRIGGER else 1000]
     cluster.start_nodes(3, *arguments, worker_count=1)
-    assert_promise(poll_condition(cluster.has_ended, 28), "no result after 28 s")
-    document = cluster.read_result()
+    document = cluster.wait_for_result(5 * DEFAULT_TIMEOUT_S)
     assert document["state"] == "finished", document
     done_unix_time_ns = (cluster.job_directory / "result.json").stat().st_mtime_ns
     delay_s = (done_unix_time_ns - document["statistics"]["last_task_unix_time_ns"]) / 1e9
-    assert_promise(delay_s <= DONE_LATENCY_LIMIT_S, f"the result follows the last task by {delay_s:.1f} s")
+    assert_time_promise(delay_s, DONE_LATENCY_LIMIT_S, 3 * DEFAULT_TIMEOUT_S, "the result's report")
 
 
 @mark_known_issue("the start and the connections of each joiner take CPU time", False)
@@ -31,13 +38,11 @@ def test_burst_of_joiners_on_one_cpu_gets_work_within_2_s(cluster):
     cluster.command_prefix = get_single_cpu_prefix()
     cluster.start_busy_nodes(3, "--task-count", 10**9, "--task-ns", 10**7, "--sleep")
     joiners = cluster.start_nodes(70 if HAS_TRIGGER else 4, worker_count=1)
-    has_work = poll_condition(lambda: all(node.read_events("first_task") for node in joiners), 15)
-    assert_promise(has_work, "a joiner has no task after 15 s")
     delay_s = max(
-        (node.read_events("first_task")[0]["unix_time_ns"] - node.start_unix_time_ns) / 1e9
+        (node.wait_for_event("first_task")["unix_time_ns"] - node.start_unix_time_ns) / 1e9
         for node in joiners
     )
-    assert_promise(delay_s <= 2, f"the slowest joiner starts its first task after {delay_s:.1f} s")
+    assert_time_promise(delay_s, 2, DEFAULT_TIMEOUT_S, "the slowest joiner's first task")
 
 
 @mark_known_issue("the handover of each leaver takes CPU time", False)
@@ -60,7 +65,9 @@ def test_burst_of_leavers_on_a_loaded_cpu_exits_within_the_notice(cluster):
     for node in leavers:
         if node.is_running():
             node.set_session_cpu_weight(1)
-    assert_promise(late_count == 0, f"{late_count} of {len(leavers)} leavers miss their notice")
+    failed_leavers = [node for node in leavers if node.wait_for_exit() != 0]
+    are_late = all(LATE_HANDOVER_ERROR in node.read_stderr() for node in failed_leavers)
+    assert_promise(late_count == 0, f"{late_count} of {len(leavers)} leavers miss their notice", are_late)
 
 
 @mark_known_issue("a handover on links that keyed spawns saturate outlasts the notice", False)
@@ -76,5 +83,7 @@ def test_nodes_with_many_keys_leave_within_their_notice_on_slow_links(cluster, n
     leavers = nodes[4:]
     cluster.signal_nodes(leavers, signal.SIGTERM)
     poll_condition(lambda: not any(node.is_running() for node in leavers), NOTICE_S + 2)
+    has_kept_notice = not any(node.is_running() for node in leavers)
     for node in leavers:
-        assert_promise(node.get_exit_code() == 0, node.read_stderr())
+        assert_exit_promise(node, LATE_HANDOVER_ERROR)
+    assert_promise(has_kept_notice, "a leaver has exited after its notice", has_known_symptom=True)

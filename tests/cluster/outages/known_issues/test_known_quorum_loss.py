@@ -3,7 +3,7 @@
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from cluster import list_member_pids
-from processes import poll_condition
+from processes import poll_condition, wait_until
 
 
 def assert_survivors_have_run(cluster, survivors):
@@ -13,7 +13,7 @@ def assert_survivors_have_run(cluster, survivors):
         status = cluster.get_status()
         return status and "nodes" in status and list_member_pids(status) == survivor_pids
 
-    assert_promise(poll_condition(are_survivors_members, 20), "the survivors have no run after 20 s")
+    wait_until(are_survivors_members, "a run of the survivors")
 
 
 @mark_known_issue("no quorum tolerates both two crashes and the loss of all nodes but two", False)
@@ -24,7 +24,7 @@ def test_loss_of_a_rack_beside_two_single_nodes_needs_no_restart(cluster, search
     cluster.kill_nodes(rack_nodes)
     assert_survivors_have_run(cluster, survivors)
     run_count = cluster.last_status["run_count"]
-    assert_promise(run_count == 1, f"run_count is {run_count}")
+    assert_promise(run_count == 1, f"run_count is {run_count}", run_count == 2)
 
 
 @mark_known_issue("after the other nodes have exited, only their directories have the result", False)
@@ -42,4 +42,5 @@ def test_seed_member_that_is_cut_off_at_the_end_learns_the_result(cluster, searc
     for node in nodes:
         node.assert_exit_code(0)
     network.repair_links()
-    assert_promise(poll_condition(lambda: seed_member.get_exit_code() == 0, 10), "no result after 10 s")
+    has_result = poll_condition(lambda: seed_member.get_exit_code() == 0, 10)
+    assert_promise(has_result, "no result after 10 s", seed_member.get_exit_code() in (None, 75))

@@ -24,8 +24,7 @@ def test_node_whose_main_reads_another_value_is_refused(cluster, monkeypatch):
     cluster.start_node(4, worker_count=0).wait_for_event("joined")
     monkeypatch.setenv("WEIGHT", "2" if HAS_TRIGGER else "1")
     result = wait_for_result_or_refusal(cluster, cluster.start_node())
-    assert result in (None, 16, 32)
-    assert_promise(result != 32, "the joiner has computed with its own weight")
+    assert_promise(result in (None, 16), "the joiner has computed with its own weight", result == 32)
 
 
 @mark_known_issue("--accept-build waives the comparison of derived data", is_deterministic=True)
@@ -44,5 +43,4 @@ def test_accepted_build_with_other_derived_data_is_refused(cluster):
     restart.assert_exit_code(0)
     weight_path.write_text("2" if HAS_TRIGGER else "1")
     result = wait_for_result_or_refusal(cluster, cluster.start_node())
-    assert result in (None, 16, 32)
-    assert_promise(result != 32, "the saved tasks have resumed with another weight")
+    assert_promise(result in (None, 16), "the saved tasks have resumed with another weight", result == 32)

@@ -17,13 +17,15 @@ def crash_blocked_task(cluster, script):
 @mark_known_issue("a table entry outlives the rollback of its task, and prunes the repetition", True)
 def test_visited_mark_in_a_table_gives_no_wrong_result(cluster):
     document = crash_blocked_task(cluster, "visited_table")
-    assert_promise(document["state"] == "failed" or document["result"] == 1, document)
+    is_exact_or_refused = document["state"] == "failed" or document["result"] == 1
+    assert_promise(is_exact_or_refused, document, document["result"] == 0)
 
 
 @mark_known_issue("a store of the value that the task has just read does not confirm that value", False)
 def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     document = crash_blocked_task(cluster, "strict_pruning")
-    assert_promise(document["state"] == "finished", document)
+    is_known_error = document.get("error", "").startswith("rolled_back_update_read")
+    assert_promise(document["state"] == "finished", document, is_known_error)
     assert document["result"] == 1
 
 
@@ -35,7 +37,8 @@ def assert_joiner_is_admitted(cluster):
         return not joiner.is_running() or joiner.pid in busy_pids
 
     cluster.wait_for_status(is_decided, "a refusal or a completed task")
-    assert_promise(joiner.is_running(), joiner.read_stderr())
+    is_refused = joiner.get_exit_code() == 1 and "computes differently" in joiner.read_stderr()
+    assert_promise(joiner.is_running(), joiner.read_stderr(), is_refused)
     cluster.kill_processes()
 
 
