@@ -46,7 +46,8 @@ That was release 0.4.0, and it had two gaps: BeeGFS ignores `O_DSYNC`, and after
 | Write it before the fence | A founder that is reading the file could see the size without the group. |
 | **A second sync before the replies** | Chosen. |
 
-The second sync costs about one more sync time for each reply.
+Each reply now waits for two syncs. Median latency of `fetch_add` through `lifeline client` on one node, alternately, on a host with a load of 70 on 32 cores: 0.59, 1.68 and 3.48 ms
+with one sync, and 2.17, 1.60 and 3.92 ms with two. The noise exceeds the difference. The tables below are from release 0.4.0.
 
 ## Loading
 
