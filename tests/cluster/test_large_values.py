@@ -101,7 +101,7 @@ def test_late_write_of_a_cancellation_does_not_end_the_restarted_job(cluster):
     (writer,) = cluster.start_busy_nodes(1, "--task-us", 1_000_000, worker_count=1)
     cluster.command_prefix = ["env", f"LD_PRELOAD={library}"]
     canceller = cluster.start_process("lifeline", "cancel", "--job-dir", cluster.job_directory)
-    wait_until(lambda: list(cluster.job_directory.glob(".*result.json*")), "the start of the write")
+    wait_until(lambda: list(cluster.job_directory.glob("pending-*result.json*")), "the start of the write")
     writer.send_signal(signal.SIGSTOP)
     canceller.assert_exit_code(0)
     cluster.run_tool("restart").assert_exit_code(0)

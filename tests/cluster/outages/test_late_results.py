@@ -21,7 +21,7 @@ def start_slow_writer(cluster, *arguments, worker_count=1):
 
 
 def pause_in_result_write(cluster, writer):
-    wait_until(lambda: list(cluster.job_directory.glob(".*result.json*")), "the start of the write")
+    wait_until(lambda: list(cluster.job_directory.glob("pending-*result.json*")), "the start of the write")
     cluster.signal_nodes([writer], signal.SIGSTOP)
 
 

@@ -22,7 +22,7 @@ def test_third_crash_in_a_superseded_run_does_not_fail_the_job(cluster):
     cluster.command_prefix = [*preload_prefix, "RESULT_SYNC_DELAY_MS=4000"]
     last_node = cluster.start_node(worker_count=1)
     cluster.command_prefix = preload_prefix
-    wait_until(lambda: list(cluster.job_directory.glob(".*result.json*")), "the start of the write")
+    wait_until(lambda: list(cluster.job_directory.glob("pending-*result.json*")), "the start of the write")
     cluster.signal_nodes([last_node], signal.SIGSTOP)
     cluster.run_tool("restart", "--timeout-s", 0.1).assert_exit_code(0)
     trigger_path.unlink()
