@@ -9,6 +9,8 @@
 **Fix.** The protocol of R65. The writer creates its pending manifest, and then looks for the marker `discarded`. The deletion creates the marker, removes pending manifests, and then looks for the manifest.
 It removes the marker after the node files, which the writer checks last.
 
+The first version only looked the manifest up. Seed 38203884 with `--seed-members` deleted one that the listing showed and whose absence NFS had cached, so the listing now counts too.
+
 Renaming the directory away does not work: an NFS client keeps its handle, and a published snapshot would be missing until it was renamed back. A later snapshot's directory cannot be the marker either, since a stray copy would then block all snapshots.
 
 **Cost.** One empty file and one listing for each deleted snapshot.

@@ -41,7 +41,12 @@ class SuccessionSimulation {
       world_.total_task_count = std::max(world_.total_task_count, run->state.value_or(JobState{}).task_count);
     }
     world_.total_task_count += 30;
-    const Duration timeout = max_fault_duration + 120s + (100 * rename_duration_) + (2000 * call_duration_);
+    // Members with seeds may have run many tasks that no snapshot holds, and one node may have to repeat
+    // them.
+    const Duration repetition_time =
+        options_->has_seed_members ? 300ms * static_cast<std::int64_t>(world_.total_task_count) : 0ms;
+    const Duration timeout =
+        max_fault_duration + 120s + (100 * rename_duration_) + (2000 * call_duration_) + repetition_time;
     if (!run_until(fault_end_time_ + timeout, [] {})) {
       checker_.report_violation("liveness",
                                 fmt::format("no result {:g} s after the faults", to_seconds(timeout)));

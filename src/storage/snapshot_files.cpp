@@ -135,13 +135,14 @@ void discard_unpublished_snapshot(const fs::path& snapshot_path) {
       throw;
     }
   }
-  const std::vector<std::string> names = list_directory(snapshot_path);
-  for (const std::string& name : names) {
+  for (const std::string& name : list_directory(snapshot_path)) {
     if (name.starts_with(pending_manifest_prefix)) {
       remove_files(snapshot_path / name);
     }
   }
-  if (has_shared_file(snapshot_path / manifest_name)) {
+  // An NFS 3 client may list a name whose absence it still caches.
+  const std::vector<std::string> names = list_directory(snapshot_path);
+  if (std::ranges::count(names, manifest_name) > 0 || has_shared_file(snapshot_path / manifest_name)) {
     return remove_files(marker_path);
   }
   // The marker goes last, so a writer that does not find it misses the node files.
