@@ -1,6 +1,7 @@
 lifeline_add_layer(processes
   SOURCES
     channel.cpp
+    fork_hazards.cpp
     node_connection.cpp
     object_proxy.cpp
     process_program.cpp

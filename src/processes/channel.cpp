@@ -14,7 +14,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t min_buffer_size = std::size_t{64} << 10U;
-constexpr std::size_t max_descriptor_count = 2;
+constexpr std::size_t max_descriptor_count = 4;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(max_descriptor_count * sizeof(int))> bytes{};

@@ -29,7 +29,7 @@ class Channel {
  public:
   explicit Channel(OwnedDescriptor socket);
 
-  /// The peer gets duplicates of `descriptors`, of which there are at most two.
+  /// The peer gets duplicates of `descriptors`, of which there are at most four.
   template <typename Message>
   void send_message(const Message& message, std::span<const int> descriptors = {}) {
     Bytes frame(sizeof(FrameHeader), '\0');

@@ -31,26 +31,30 @@ struct CrashNotice {
 
 // Between the node and the template.
 
+/// It carries the worker's socket and its SharedBoundCells.
+struct ForkWorker {
+  int nice_value = 0;
+  std::uint32_t worker_count = 1;  ///< That of the node, whose workers divide the memory of each cache.
+  std::optional<std::uint64_t> search_fingerprint;
+};
+
 /// The first request. It carries the node's SharedSignals, and a pipe that closes when the node ends.
 struct StartTemplate {
   SharedBytes problem;
   std::vector<MappedFileInfo> mapped_files;
   std::string program_type;       ///< Empty unless the template is the node's own executable.
   bool constructs_search = true;  ///< Otherwise each worker process does.
+  /// Set by a template that cannot fork, so that the receiver becomes this worker. The pipe is then replaced
+  /// by the worker's busy flag and the descriptors of ForkWorker.
+  std::optional<ForkWorker> worker{};
+  std::int32_t template_pid = 0;  ///< Of that template.
 };
 
 struct SearchSummary {
   std::optional<std::uint64_t> fingerprint;
   bool is_best_first = false;
   bool may_have_set_static_variables = true;
-  bool is_forkable = true;  ///< `make_search` has left no thread and no child process.
-};
-
-/// It carries the worker's socket and its SharedBoundCells.
-struct ForkWorker {
-  int nice_value = 0;
-  std::uint32_t worker_count = 1;  ///< That of the node, whose workers divide the memory of each cache.
-  std::optional<std::uint64_t> search_fingerprint;
+  bool is_forkable = true;  ///< Neither `main` nor `make_search` has left one of the ForkHazards.
 };
 
 struct ForkResult {

@@ -14,8 +14,9 @@ class SharedMemory {
   /// For the node. It is empty, and grows with map_range().
   SharedMemory();
 
-  /// For a process that has received get_descriptor().
-  explicit SharedMemory(OwnedDescriptor file) : file_(std::move(file)) {}
+  /// For a process that has received get_descriptor(). A worker writes only memory of its template.
+  explicit SharedMemory(OwnedDescriptor file, bool is_writable = false)
+      : file_(std::move(file)), is_writable_(is_writable) {}
 
   [[nodiscard]] int get_descriptor() const { return file_.get_number(); }
 

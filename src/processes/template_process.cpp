@@ -37,7 +37,7 @@ std::atomic<unsigned> main_call_count = 0;
 
 /// The process starts with the node's signals blocked, so one that precedes its handlers is not fatal. It has
 /// `socket` under the number `socket_number`.
-pid_t spawn_command(const char* path, std::vector<std::string> words, int socket, int socket_number) {
+ForkResult spawn_command(const char* path, std::vector<std::string> words, int socket, int socket_number) {
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   std::string variable = fmt::format("{}={}", template_socket_variable, socket_number);
@@ -59,11 +59,7 @@ pid_t spawn_command(const char* path, std::vector<std::string> words, int socket
   const int error = ::posix_spawnp(&pid, path, &actions, &attributes, arguments.data(), environment.data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {  // It concerns only this node.
-    throw InputError(fmt::format("cannot start {} for the worker processes: {}", path,
-                                 std::generic_category().message(error)));
-  }
-  return pid;
+  return {.pid = error == 0 ? pid : -1, .error_number = error};
 }
 
 ProcessEnd describe_wait_status(int wait_status) {
@@ -82,6 +78,12 @@ ProcessEnd describe_wait_status(int wait_status) {
 
 void count_main_call() {
   ++main_call_count;
+}
+
+ForkResult spawn_template(const Program& program, int socket, int socket_number) {
+  const std::vector<std::string> command = program.get_template_command();
+  return spawn_command(command.empty() ? executable_link : command.front().c_str(),
+                       command.empty() ? read_own_command_line() : command, socket, socket_number);
 }
 
 void throw_user_exception(const UserException& exception) {
@@ -110,7 +112,7 @@ SearchSummary TemplateProcess::construct_search(SharedBytes problem) {
   }
   const SearchSummary summary = start_template();
   search_fingerprint_ = summary.fingerprint;
-  if (!summary.is_forkable) {  // A fork would lack the threads, or share the pipes to the children.
+  if (!summary.is_forkable) {
     start_request_.constructs_search = false;
     reap_template(exit_timeout);
   }
@@ -132,10 +134,14 @@ SearchSummary TemplateProcess::start_template() {
 
 void TemplateProcess::spawn_process() {
   auto [node_socket, template_socket] = make_socket_pair();
-  const std::vector<std::string> command = program_->get_template_command();
-  pid_ = spawn_command(command.empty() ? executable_link : command.front().c_str(),
-                       command.empty() ? read_own_command_line() : command, template_socket.get_number(),
-                       node_socket.get_number());
+  const ForkResult result = spawn_template(*program_, template_socket.get_number(), node_socket.get_number());
+  if (result.pid < 0) {  // It concerns only this node.
+    const std::vector<std::string> command = program_->get_template_command();
+    throw InputError(fmt::format("cannot start {} for the worker processes: {}",
+                                 command.empty() ? executable_link : command.front(),
+                                 std::generic_category().message(result.error_number)));
+  }
+  pid_ = result.pid;
   ++template_number_;
   channel_.emplace(std::move(node_socket)).set_poll_interval(end_poll_interval);
 }

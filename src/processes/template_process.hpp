@@ -17,6 +17,9 @@ namespace lifeline::detail {
 /// Rethrows the exception of another process.
 [[noreturn]] void throw_user_exception(const UserException& exception);
 
+/// Starts `program` again as a template, which has `socket` under the number `socket_number`.
+ForkResult spawn_template(const Program& program, int socket, int socket_number);
+
 /// The node's side of its template process, which it starts again after a crash. All functions are
 /// thread-safe.
 class TemplateProcess {

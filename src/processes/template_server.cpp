@@ -1,14 +1,13 @@
 #include "processes/template_server.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
-#include <filesystem>
 #include <fstream>
 #include <map>
 #include <ranges>
@@ -16,8 +15,10 @@
 
 #include "os/descendants.hpp"
 #include "os/system.hpp"
+#include "processes/fork_hazards.hpp"
 #include "processes/node_connection.hpp"
 #include "processes/shared_memory.hpp"
+#include "processes/template_process.hpp"
 #include "processes/worker_server.hpp"
 #include "program/mapped_files.hpp"
 #include "program/single_thread.hpp"
@@ -33,14 +34,22 @@ constexpr Duration task_exit_timeout = 100ms;
 /// Whether a worker is serving a request. The template shares it with that worker.
 using BusyFlag = std::shared_ptr<std::atomic<bool>>;
 
-BusyFlag make_busy_flag() {
-  constexpr std::size_t size = sizeof(std::atomic<bool>);
-  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) {
-    return nullptr;
+/// The flag is false in new `memory`.
+BusyFlag map_busy_flag(const SharedMemory& memory) {
+  return std::static_pointer_cast<std::atomic<bool>>(memory.map_range(0, sizeof(std::atomic<bool>)));
+}
+
+/// Those of the dynamic loader and of shared libraries, such as the threads of OpenBLAS, which restarts them.
+const ForkHazards& get_initial_hazards() {
+  static const auto* const hazards = new ForkHazards();
+  return *hazards;
+}
+
+/// Runs before the constructors of the program.
+[[gnu::constructor(101)]] void record_initial_hazards() {
+  if (is_template_process()) {
+    get_initial_hazards();
   }
-  return {std::construct_at(static_cast<std::atomic<bool>*>(address)),
-          [](void* flag) { ::munmap(flag, size); }};
 }
 
 OwnedDescriptor take_node_socket() {
@@ -64,27 +73,18 @@ void exit_with_writer(OwnedDescriptor pipe) {
   }
 }
 
-std::ptrdiff_t count_threads() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
-}
-
-/// A joined thread stays listed until the kernel has released it.
-bool has_thread_count_fallen_to(std::ptrdiff_t thread_count) {
-  for (const Time deadline = get_monotonic_time() + 20ms;
-       count_threads() > thread_count && get_monotonic_time() < deadline;) {
-    std::this_thread::sleep_for(1ms);
-  }
-  return count_threads() <= thread_count;
-}
-
 class TemplateServer {
  public:
-  TemplateServer(Program& program, const ProcessHooks& hooks)
-      : program_(&program), hooks_(&hooks), connection_(take_node_socket(), hooks) {}
+  TemplateServer(Program& program, const ProcessHooks& hooks, bool is_main_forkable)
+      : program_(&program),
+        hooks_(&hooks),
+        connection_(take_node_socket(), hooks),
+        is_main_forkable_(is_main_forkable) {}
 
   [[noreturn]] void serve_node() {
     try {
-      start_template(connection_.get_channel().receive_message<StartTemplate>());
+      start_request_ = connection_.get_channel().receive_message<StartTemplate>();
+      start_process(connection_.get_channel().take_descriptors());
       while (true) {
         std::visit([this](const auto& request) { connection_.send_message(serve_request(request)); },
                    connection_.get_channel().receive_message<TemplateRequest>());
@@ -97,48 +97,101 @@ class TemplateServer {
   }
 
  private:
-  void start_template(const StartTemplate& request) {
-    std::vector<OwnedDescriptor> descriptors = connection_.get_channel().take_descriptors();
-    signals_ = SharedMemory(std::move(descriptors.at(0))).map_range(0, sizeof(SharedSignals));
+  void start_process(std::vector<OwnedDescriptor> descriptors) {
+    signal_memory_.emplace(std::move(descriptors.at(0)));
+    signals_ = signal_memory_->map_range(0, sizeof(SharedSignals));
+    if (start_request_.worker) {
+      const BusyFlag is_busy = map_busy_flag(SharedMemory(std::move(descriptors.at(1)), true));
+      descriptors.erase(descriptors.begin(), descriptors.begin() + 2);
+      connection_.remove_crash_handler();
+      run_worker(*start_request_.worker, start_request_.template_pid, std::move(descriptors), *is_busy);
+    }
     exit_with_writer(std::move(descriptors.at(1)));
-    const std::ptrdiff_t thread_count = count_threads();
+    bool is_forkable = is_main_forkable_;
     try {
-      if (!request.program_type.empty() && request.program_type != program_->get_type_name()) {
-        throw InputError(
-            "worker processes run `main` again, and it has called `run_main` with another problem type");
-      }
-      map_job_files(request.mapped_files);
-      program_->load_problem(request.problem.get_view());
-      if (request.constructs_search) {
+      map_input_files();
+      const ForkHazards hazards;
+      program_->load_problem(start_request_.problem.get_view());
+      if (start_request_.constructs_search) {
         program_->construct_search();
+        is_forkable =
+            is_forkable && !hazards.has_new_hazard() && (!hooks_->is_forkable || hooks_->is_forkable());
       }
     } catch (...) {
       return connection_.send_current_exception(nullptr);
     }
+    if (is_main_forkable_) {
+      start_request_ = {};
+    }
     connection_.remove_crash_handler();
-    connection_.send_message(
-        SearchSummary{.fingerprint = program_->get_search_fingerprint(),
-                      .is_best_first = program_->is_best_first(),
-                      .may_have_set_static_variables = !has_excluded_static_writes(),
-                      .is_forkable = has_thread_count_fallen_to(thread_count) && !has_descendants()});
+    connection_.send_message(SearchSummary{.fingerprint = program_->get_search_fingerprint(),
+                                           .is_best_first = program_->is_best_first(),
+                                           .may_have_set_static_variables = !has_excluded_static_writes(),
+                                           .is_forkable = is_forkable});
   }
 
-  ForkResult serve_request(const ForkWorker& request) {
+  void map_input_files() const {
+    if (!start_request_.program_type.empty() && start_request_.program_type != program_->get_type_name()) {
+      throw InputError(
+          "worker processes run `main` again, and it has called `run_main` with another problem type");
+    }
+    map_job_files(start_request_.mapped_files);
+  }
+
+  ForkResult serve_request(const ForkWorker& request) try {
     std::vector<OwnedDescriptor> descriptors = connection_.get_channel().take_descriptors();
     connection_.flush_output(true);
-    const pid_t template_pid = ::getpid();
-    BusyFlag is_busy = make_busy_flag();
-    if (!is_busy) {
-      return {.pid = -1, .error_number = errno};
-    }
-    const pid_t pid = hooks_->fork_process ? hooks_->fork_process() : ::fork();
-    if (pid == 0) {
-      run_worker(request, template_pid, std::move(descriptors), *is_busy);
-    } else if (pid < 0) {
-      return {.pid = pid, .error_number = errno};
-    }
+    const SharedMemory flag_memory;
+    BusyFlag is_busy = map_busy_flag(flag_memory);
+    const pid_t pid = is_main_forkable_ ? fork_worker(request, descriptors, *is_busy)
+                                        : spawn_worker(request, descriptors, flag_memory);
     workers_.emplace(pid, std::move(is_busy));
     return {.pid = pid};
+  } catch (const std::system_error& error) {
+    return {.pid = -1, .error_number = error.code().value()};
+  }
+
+  pid_t fork_worker(const ForkWorker& request, std::vector<OwnedDescriptor>& descriptors,
+                    std::atomic<bool>& is_busy) {
+    const pid_t template_pid = ::getpid();
+    const pid_t pid = require_success(hooks_->fork_process ? hooks_->fork_process() : ::fork(), "fork");
+    if (pid == 0) {
+      run_worker(request, template_pid, std::move(descriptors), is_busy);
+    }
+    return pid;
+  }
+
+  /// The worker is a new process that runs `main` again.
+  pid_t spawn_worker(const ForkWorker& request, const std::vector<OwnedDescriptor>& descriptors,
+                     const SharedMemory& flag_memory) {
+    auto [own_socket, worker_socket] = make_socket_pair();
+    const ForkResult result = spawn_template(*program_, worker_socket.get_number(), own_socket.get_number());
+    if (result.pid < 0) {
+      throw std::system_error(result.error_number, std::generic_category(), "posix_spawn");
+    }
+    worker_socket = {};
+    StartTemplate start_request = start_request_;
+    start_request.worker = request;
+    start_request.template_pid = ::getpid();
+    try {
+      Channel(std::move(own_socket))
+          .send_message(start_request,
+                        std::array{signal_memory_->get_descriptor(), flag_memory.get_descriptor(),
+                                   descriptors.at(0).get_number(), descriptors.at(1).get_number()});
+    } catch (const ChannelClosed&) {  // NOLINT(bugprone-empty-catch): the node sees the end of the worker.
+    }
+    return result.pid;
+  }
+
+  /// A worker that was not forked has only run `main`. A failure is the reply to the node's first request.
+  void load_problem_in_worker(NodeConnection& connection) {
+    try {
+      map_input_files();
+      program_->load_problem(std::exchange(start_request_.problem, {}).get_view());
+    } catch (...) {
+      connection.send_current_exception(nullptr);
+      connection.exit_normally();
+    }
   }
 
   // NOLINTNEXTLINE(bugprone-exception-escape): an exception must not reach the template's code.
@@ -155,6 +208,9 @@ class TemplateServer {
     // When memory runs out, the kernel should kill a worker, and not the node with its replicas.
     std::ofstream("/proc/self/oom_score_adj") << 1000;
     NodeConnection connection(std::move(descriptors.at(0)), *hooks_);
+    if (start_request_.worker) {
+      load_problem_in_worker(connection);
+    }
     serve_worker(*program_, request, connection, *static_cast<const SharedSignals*>(signals_.get()),
                  std::move(descriptors.at(1)), is_busy);
     if (hooks_->destroy_workers) {
@@ -200,6 +256,9 @@ class TemplateServer {
   Program* program_;
   const ProcessHooks* hooks_;
   NodeConnection connection_;
+  bool is_main_forkable_;  ///< `main` has left none of the ForkHazards.
+  StartTemplate start_request_;
+  std::optional<SharedMemory> signal_memory_;
   std::shared_ptr<void> signals_;
   std::map<pid_t, BusyFlag> workers_;  ///< Those that have not been reaped.
 };
@@ -213,7 +272,8 @@ bool is_template_process() {
 void serve_template(Program& program, const ProcessHooks& hooks) {
   ::prctl(PR_SET_NAME, "lifeline-parent");
   set_single_threaded(true);
-  TemplateServer(program, hooks).serve_node();
+  adopt_orphans();  // An inherited SIG_IGN would make has_descendants() true.
+  TemplateServer(program, hooks, !get_initial_hazards().has_new_hazard()).serve_node();
 }
 
 }  // namespace lifeline::detail

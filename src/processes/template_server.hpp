@@ -1,5 +1,5 @@
 // The side of the template process. It constructs the search once, and forks the worker processes of its
-// node.
+// node. If forks would not be independent, each worker constructs the search, or even runs `main`, itself.
 #pragma once
 
 #include <sys/types.h>
@@ -13,6 +13,7 @@ namespace lifeline::detail {
 /// For a template that is an interpreter. Each may be empty.
 struct ProcessHooks {
   std::function<pid_t()> fork_process;  ///< Replaces fork().
+  std::function<bool()> is_forkable;    ///< Whether workers may inherit the search that has been constructed.
   std::function<void()> flush_output;   ///< Precedes each fork, each publication and the exit.
   std::function<void()>
       destroy_workers;  ///< Releases the results of `make_worker` at the end of a worker process.

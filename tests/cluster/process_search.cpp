@@ -19,6 +19,27 @@ std::uint64_t modulus = 1;  ///< make_search sets it, and `combine` needs it.
 std::atomic<std::uint64_t> combine_scratch = 0;
 std::atomic<bool> is_tick_requested = false;
 
+bool has_tick_thread = false;
+bool has_index_file = false;
+constexpr int index_descriptor = 900;
+
+void start_tick_thread() {
+  has_tick_thread = true;
+  std::thread([] {
+    while (true) {
+      is_tick_requested.wait(false);
+      is_tick_requested = false;
+      is_tick_requested.notify_all();
+    }
+  }).detach();
+}
+
+void open_index_file() {
+  const int descriptor = ::open("/proc/self/exe", O_RDONLY);
+  has_index_file = ::dup3(descriptor, index_descriptor, O_CLOEXEC) >= 0;
+  ::close(descriptor);
+}
+
 struct ProcessSearch {
   static constexpr bool is_thread_safe = false;
   static constexpr bool emits_solutions = true;
@@ -28,6 +49,7 @@ struct ProcessSearch {
   std::uint32_t leaf_us = 0;
   bool uses_objects = false;
   bool starts_thread = false;
+  bool opens_file = false;
   bool prints_leaves = false;
   std::string fault;
   std::string fault_site = "task";
@@ -75,6 +97,7 @@ struct ProcessSearch {
     arguments.add("--leaf-us", "The duration of a leaf", leaf_us);
     arguments.add_flag("--objects", "Each leaf also uses a record, a table and a constant", uses_objects);
     arguments.add_flag("--thread", "The leaves need a thread that make_search starts", starts_thread);
+    arguments.add_flag("--file", "The leaves seek in a file that make_search opens", opens_file);
     arguments.add_flag("--print", "Each leaf prints its index", prints_leaves);
     arguments.add("--fault", "segv, abort, exit, kill, bad_alloc, throw, hang or child", fault);
     arguments.add("--fault-site", "task, make_search, set_up or report", fault_site);
@@ -87,18 +110,15 @@ struct ProcessSearch {
     cause_fault("make_search");
     modulus = UINT64_MAX;
     if (starts_thread) {
-      std::thread([] {
-        while (true) {
-          is_tick_requested.wait(false);
-          is_tick_requested = false;
-          is_tick_requested.notify_all();
-        }
-      }).detach();
+      start_tick_thread();
+    }
+    if (opens_file) {
+      open_index_file();
     }
     return *this;
   }
 
-  static auto get_derived_data() { return std::tie(modulus); }
+  static auto get_derived_data() { return std::tie(modulus, has_tick_thread, has_index_file); }
 
   Round set_up(lifeline::SetupContext& context) const {
     const Round round{{context, 3}};
@@ -126,10 +146,16 @@ struct ProcessSearch {
 
   void visit_leaf(std::uint64_t index, lifeline::Context<ProcessSearch>& context) const {
     static_index = index;
+    if (has_index_file) {
+      ::lseek(index_descriptor, static_cast<off_t>(index), SEEK_SET);
+    }
     for (const auto end_time = std::chrono::steady_clock::now() + (leaf_us * 1us);
          leaf_us > 0 && std::chrono::steady_clock::now() < end_time;) {
     }
-    if (starts_thread) {
+    if (has_index_file) {
+      static_index = ::lseek(index_descriptor, 0, SEEK_CUR);
+    }
+    if (has_tick_thread) {
       is_tick_requested = true;
       is_tick_requested.notify_all();
       is_tick_requested.wait(true);
@@ -207,6 +233,12 @@ struct ProcessSearch {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::getenv("THREAD_IN_MAIN") != nullptr) {
+    start_tick_thread();
+  }
+  if (std::getenv("FILE_IN_MAIN") != nullptr) {
+    open_index_file();
+  }
   if (std::getenv("FIRST_JOB") != nullptr) {
     const std::array arguments{"process-search", "sequential", "6"};
     lifeline::run_main<ProcessSearch>(arguments.size(), arguments.data());

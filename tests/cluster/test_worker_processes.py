@@ -208,8 +208,26 @@ def test_second_job_of_a_process_is_refused(cluster, monkeypatch):
     assert "the first call of `run_main`" in node.read_stderr() and not cluster.has_ended()
 
 
+def test_workers_inherit_the_search_of_the_template(cluster):
+    """The node runs `make_search` too, because it sets a static variable."""
+    run_exactly(cluster, 8, *get_fault_options(cluster, "none"), "--fault-site", "make_search")
+    assert count_faults(cluster) == 2
+
+
 def test_make_search_may_start_a_thread(cluster):
     run_exactly(cluster, 8, "--thread")
+
+
+def test_workers_share_no_file_that_make_search_has_opened(cluster):
+    run_exactly(cluster, 11, "--file", "--leaf-us", 200)
+
+
+@pytest.mark.parametrize("variable", ["THREAD_IN_MAIN", "FILE_IN_MAIN"])
+def test_each_worker_has_its_own_state_of_main(cluster, monkeypatch, variable):
+    monkeypatch.setenv(variable, "1")
+    fault_options = get_fault_options(cluster, "segv", count=2, leaf=1000)
+    run_exactly(cluster, 11, "--objects", "--leaf-us", 200, *fault_options)
+    assert count_faults(cluster) == 2
 
 
 def test_output_of_workers_is_flushed(cluster):
