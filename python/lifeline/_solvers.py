@@ -6,11 +6,15 @@ from typing import Any, ClassVar
 
 
 def list_entries(matrix: Any, name: str) -> tuple[int, list[tuple[int, int, Any]]]:
-    """Return the size of a square matrix, and the row, column and value of each entry that is not 0."""
-    import numpy
+    """Return the size of a square matrix, and the row, column and value of each entry that is not 0.
 
+    A masked entry counts as 0.
+    """
+    import numpy.ma
+
+    make_masked_array: Any = numpy.ma.asarray
     is_sparse = hasattr(matrix, "tocoo")
-    matrix = matrix.tocoo(copy=True) if is_sparse else numpy.asarray(matrix)
+    matrix = matrix.tocoo(copy=True) if is_sparse else numpy.asarray(make_masked_array(matrix).filled(0))
     if len(matrix.shape) != 2 or matrix.shape[0] != matrix.shape[1] or matrix.dtype.kind not in "biuf":
         raise ValueError(
             f"{name} must be a square matrix of real numbers, got the shape {matrix.shape} and the "

@@ -6,16 +6,18 @@ import enum
 import numbers
 import operator
 import sys
-import types
 from typing import Any
 
+from ._comparability import has_known_equality, has_known_order
 from ._job_definitions import find_job_definition, get_job_class_name
 from ._pickling import find_definition
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
+EXACT_FORM = 0
 ORDERED_FORM = 1
 KEY_FORM = 2
 JSON_FORM = 3
+RESULT_KEY_FORM = 4
 SET_KIND = 2
 DICT_KIND = 3
 
@@ -58,7 +60,8 @@ def reduce_addend(addend: Any) -> tuple[Any, ...]:
             return "other", addend[()]
         if addend.dtype.kind == "u" and addend.size > 0 and int(addend.max()) >= 2**63:
             raise OverflowError(f"an array is summed as int64, which cannot hold {addend.max()}")
-        return "array", addend.astype("float64" if addend.dtype.kind == "f" else "int64", "C", copy=False)
+        dtype = "float64" if addend.dtype.kind == "f" else "int64"
+        return dtype, addend.astype(dtype, "C", copy=False)
     raise TypeError(
         f"cannot add a {type(addend).__name__} to a result; add a real number, an array of those, "
         "a set, a lifeline.Minimum, Maximum or TopK, or a dict, list or tuple of all these"
@@ -80,40 +83,62 @@ def reduce_value(value: Any, form: int) -> tuple[Any, ...]:
 
     Only the tag and the first argument are compared. A "subclass" is compared as its first argument.
     """
+    if is_numpy_instance(value, "generic"):
+        if not has_builtin_elements(value):
+            raise make_type_error(value)
+        return None, value.item()
+    reduction = reduce_instance(value, form)
+    verify_comparisons(type(value), form)
+    return reduction
+
+
+def reduce_instance(value: Any, form: int) -> tuple[Any, ...]:
     if is_plain_array(value) and has_builtin_elements(value):
         if form == JSON_FORM:
             return None, value.tolist()
         return "ndarray", [value.ravel().tolist(), list(value.shape)], value.dtype.str
-    if is_numpy_instance(value, "generic") and has_builtin_elements(value):
-        return None, value.item()
-    if form == ORDERED_FORM and has_own_order(type(value)):
-        raise TypeError(f"nodes cannot call `__lt__` of a {type(value).__name__}; use a tuple or a float")
-    if form == KEY_FORM and isinstance(value, collections.OrderedDict):
-        raise TypeError(
-            "a key cannot contain an OrderedDict, whose equality is not transitive; use its items"
-        )
-    class_name = get_job_class_name(type(value))
-    if isinstance(value, enum.Enum) and not isinstance(value, (int, str)):
-        return (None, value.name) if form == JSON_FORM else ("enum", [*class_name, value.value])
+    if isinstance(value, enum.Enum) and not isinstance(value, (int, float, str, bytes)):
+        if form == JSON_FORM:
+            return None, value.name
+        return "enum", [*get_job_class_name(type(value)), value.value]
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         return reduce_dataclass(value, form)
     if isinstance(value, (complex, numbers.Rational)) and not isinstance(value, int):
         return reduce_number(value, form)
+    if isinstance(value, collections.OrderedDict) and form != JSON_FORM:
+        return "ordered_dict", list(map(list, value.items()))
+    if isinstance(value, collections.Counter) and form in (KEY_FORM, RESULT_KEY_FORM):
+        return None, {key: count for key, count in value.items() if count != 0}
     for base, convert in BASE_CONVERTERS.items():
         if isinstance(value, base):
-            keeps_class = form < KEY_FORM and (isinstance(value, enum.Enum) or hasattr(value, "_make"))
-            return ("subclass", convert(value), *class_name) if keeps_class else (None, convert(value))
-    raise TypeError(
+            is_restorable = isinstance(value, enum.Enum) or hasattr(value, "_make")
+            if is_restorable and form not in (KEY_FORM, JSON_FORM):
+                return "subclass", convert(value), *get_job_class_name(type(value))
+            return None, convert(value)
+    raise make_type_error(value)
+
+
+def make_type_error(value: Any) -> TypeError:
+    return TypeError(
         f"a key or a result cannot contain a {type(value).__name__}; convert it to numbers, strings, "
         "bytes, arrays, enums, built-in containers or dataclasses"
     )
 
 
-def has_own_order(value_type: Any) -> bool:
-    is_generated = dataclasses.is_dataclass(value_type) and value_type.__dataclass_params__.order
-    return isinstance(value_type.__lt__, types.FunctionType) and not (
-        is_generated or issubclass(value_type, dict)
-    )
+def verify_comparisons(kind: Any, form: int) -> None:
+    """Nodes compare values by their contents, without an interpreter."""
+    if form == ORDERED_FORM and not has_known_order(kind):
+        raise TypeError(f"nodes cannot call `__lt__` or `__gt__` of a {kind.__name__}; use a tuple instead")
+    if form in (KEY_FORM, RESULT_KEY_FORM):
+        if issubclass(kind, collections.OrderedDict):
+            raise TypeError(
+                "a key cannot contain an OrderedDict, whose equality is not transitive; use its items"
+            )
+        if not has_known_equality(kind):
+            raise TypeError(
+                f"a key cannot contain a {kind.__name__}, which is compared by its own `__eq__` or by "
+                "identity; use a canonical key, such as a tuple that is equal for equal objects"
+            )
 
 
 def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
@@ -127,10 +152,12 @@ def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
 
 def reduce_number(number: Any, form: int) -> tuple[Any, ...]:
     if isinstance(number, complex):
-        is_real = form in (ORDERED_FORM, KEY_FORM) and number.imag == 0
+        is_real = form not in (EXACT_FORM, JSON_FORM) and number.imag == 0
         return (None, number.real) if is_real else ("complex", [number.real, number.imag])
-    if number.denominator == 1 and form == KEY_FORM:
+    if isinstance(number, numbers.Integral) or (number.denominator == 1 and form == KEY_FORM):
         return None, int(number.numerator)
+    if form in (ORDERED_FORM, RESULT_KEY_FORM):
+        raise TypeError(f"nodes cannot call `__lt__` of a {type(number).__name__}; use a tuple or a float")
     if form == KEY_FORM and abs(number) < 2**53 and float(number) == number:
         return None, float(number)
     return "fraction", [int(number.numerator), int(number.denominator)]
@@ -143,9 +170,18 @@ def freeze_key(key: Any) -> Any:
     return tuple.__new__(type(key), map(freeze_key, key)) if isinstance(key, tuple) else key
 
 
-def restore_dataclass(identity: list[Any], other_values: list[Any]) -> Any:
+def make_default(field: dataclasses.Field[Any]) -> Any:
+    if field.default_factory is not dataclasses.MISSING:
+        return field.default_factory()
+    return None if field.default is dataclasses.MISSING else field.default
+
+
+def restore_dataclass(identity: list[Any], other_values: list[Any] | None = None) -> Any:
+    """A key, such as the owner of a claim, lacks the values of the fields that are not compared."""
     instance = object.__new__(find_job_definition(*identity[:2]))
     fields = sorted(dataclasses.fields(instance), key=lambda field: not field.compare)
+    if other_values is None:
+        other_values = [make_default(field) for field in fields if not field.compare]
     for field, value in zip(fields, identity[2:] + other_values, strict=True):
         object.__setattr__(instance, field.name, freeze_key(value) if instance.__hash__ else value)
     return instance
@@ -175,10 +211,15 @@ def restore_compound(kind: int, elements: list[Any]) -> Any:
 
 BASE_CONVERTERS: dict[type, Any] = {
     tuple: tuple,
+    list: list,
     dict: dict,
+    set: frozenset,
+    frozenset: frozenset,
+    bytes: bytes.__bytes__,
     bytearray: bytes,
     str: str.__str__,
     int: int.__int__,
+    float: float.__float__,
 }
 
 RESTORERS: dict[str, Any] = {
@@ -191,6 +232,7 @@ RESTORERS: dict[str, Any] = {
     "fraction": lambda terms: find_definition("fractions", "Fraction")(*terms),
     "int": lambda digits: int(digits, 16),
     "ndarray": restore_array,
+    "ordered_dict": lambda entries: collections.OrderedDict(restore_object("dict", entries)),
     "set": lambda *elements: set(map(freeze_key, elements)),
     "str": lambda digits: bytes.fromhex(digits).decode(),
     "subclass": restore_subclass,

@@ -1,6 +1,7 @@
 #include "conversion.hpp"
 
 #include <cmath>
+#include <cstring>
 
 namespace lifeline::python {
 namespace {
@@ -30,7 +31,7 @@ Integer convert_integer(py::handle object) {
 }
 
 Value convert_float(double number, Form form) {
-  if (std::isnan(number) && (form == Form::ordered || form == Form::key)) {
+  if (std::isnan(number) && form != Form::exact && form != Form::json) {
     throw py::value_error("a key, a witness or an item that is compared must not contain a NaN");
   }
   if (form == Form::key && std::isfinite(number) && number == std::floor(number)) {
@@ -109,22 +110,15 @@ struct ObjectMaker {
   }
 };
 
+/// Requires a contiguous array of Number in the byte order of the machine. It may be unaligned.
 template <typename Number>
-std::vector<Number> copy_numbers(const py::buffer_info& buffer) {
-  const auto* first = static_cast<const Number*>(buffer.ptr);
-  return {first, first + buffer.size};
-}
-
-/// Requires a contiguous array of int64 or float64.
-ArraySum convert_array(const py::buffer& array) {
+PartialResult convert_array(const py::buffer& array) {
   const py::buffer_info buffer = array.request();
-  ArraySum sum{.shape = {buffer.shape.begin(), buffer.shape.end()}};
-  if (buffer.format == "d") {
-    sum.elements = copy_numbers<double>(buffer);
-  } else {
-    sum.elements = copy_numbers<std::int64_t>(buffer);
+  std::vector<Number> elements(buffer.size);
+  if (!elements.empty()) {
+    std::memcpy(elements.data(), buffer.ptr, elements.size() * sizeof(Number));
   }
-  return sum;
+  return {ArraySum{.shape = {buffer.shape.begin(), buffer.shape.end()}, .elements = std::move(elements)}};
 }
 
 template <typename Reducer>
@@ -150,7 +144,21 @@ PartialResult convert_other_addend(py::handle object) {
                      reduced[3].cast<bool>(),
                      {convert_to_value(reduced[1], Form::ordered)}}};
   }
-  return name == "array" ? PartialResult{convert_array(reduced[1])} : convert_to_result(reduced[1]);
+  if (name == "float64") {
+    return convert_array<double>(reduced[1]);
+  }
+  return name == "int64" ? convert_array<std::int64_t>(reduced[1]) : convert_to_result(reduced[1]);
+}
+
+/// A subclass may be an enum, or compare in its own way. That of NumPy is frequent, and does neither.
+bool is_plain_float(PyObject* object) {
+  return PyFloat_CheckExact(object) ||
+         (PyFloat_Check(object) && std::string_view(Py_TYPE(object)->tp_name) == "numpy.float64");
+}
+
+/// Whether the class of `object` is `type`, or a subclass that overrides no comparison.
+bool is_compared_as(PyObject* object, PyTypeObject& type) {
+  return PyObject_TypeCheck(object, &type) && Py_TYPE(object)->tp_richcompare == type.tp_richcompare;
 }
 
 [[noreturn]] void throw_inexact_number(PyObject* type, py::handle object, const char* role,
@@ -170,20 +178,20 @@ Value convert_to_value(py::handle object, Form form) {
     return PyBool_Check(pointer) && form != Form::key ? Value{pointer == Py_True}
                                                       : Value{convert_integer(object)};
   }
-  if (PyFloat_Check(pointer)) {
+  if (is_plain_float(pointer)) {
     return convert_float(PyFloat_AS_DOUBLE(pointer), form);
   }
   if (PyUnicode_CheckExact(pointer)) {
     return {std::string(py::reinterpret_borrow<py::str>(object))};
   }
-  if (PyBytes_Check(pointer)) {
+  if (PyBytes_CheckExact(pointer)) {
     return {ByteString{py::reinterpret_borrow<py::bytes>(object)}};
   }
   const RecursionScope scope;
-  if (PyTuple_CheckExact(pointer) || PyList_Check(pointer)) {
+  if (PyTuple_CheckExact(pointer) || is_compared_as(pointer, PyList_Type)) {
     return convert_elements(PyList_Check(pointer) ? Kind::list : Kind::tuple, object, form);
   }
-  if (PyAnySet_Check(pointer)) {
+  if (is_compared_as(pointer, PyFrozenSet_Type) || is_compared_as(pointer, PySet_Type)) {
     return convert_elements(Kind::set, object, form);
   }
   return PyDict_CheckExact(pointer) ? convert_dict(object, form) : convert_other(object, form);
@@ -208,14 +216,14 @@ PartialResult convert_to_result(py::handle object) {
   if (PyDict_Check(pointer)) {
     std::map<Value, PartialResult> map;
     for (const auto& [key, value] : py::reinterpret_borrow<py::dict>(object)) {
-      map[convert_to_value(key, Form::ordered)].combine(convert_to_result(value));
+      map[convert_to_value(key, Form::result_key)].combine(convert_to_result(value));
     }
     return {std::move(map)};
   }
   if (PyAnySet_Check(pointer)) {
     std::set<Value> set;
     for (const py::handle element : object) {
-      set.insert(convert_to_value(element, Form::ordered));
+      set.insert(convert_to_value(element, Form::result_key));
     }
     return {std::move(set)};
   }
@@ -264,6 +272,26 @@ std::int64_t convert_to_number<std::int64_t>(py::handle object, const char* role
     throw_inexact_number(PyExc_OverflowError, object, role, "from -2**63 to 2**63 - 1");
   }
   return number;
+}
+
+std::int64_t round_to_integer(py::handle object, bool rounds_up, const char* role) {
+  const auto number = convert_to_number<double>(object, role);
+  if (std::abs(number) < 0x1p53) {  // Rounding to `number` has passed no integer.
+    return static_cast<std::int64_t>(rounds_up ? std::ceil(number) : std::floor(number));
+  }
+  if (!std::isfinite(number)) {
+    return (std::isnan(number) ? rounds_up : number > 0) ? INT64_MAX : INT64_MIN;
+  }
+  py::object integer = take_reference(PyNumber_Long(object.ptr()));
+  if (rounds_up ? object > integer : object < integer) {
+    integer = integer + py::int_(rounds_up ? 1 : -1);
+  }
+  int overflow = 0;
+  const std::int64_t result = PyLong_AsLongLongAndOverflow(integer.ptr(), &overflow);
+  if (overflow != 0) {
+    return overflow > 0 ? INT64_MAX : INT64_MIN;
+  }
+  return result;
 }
 
 }  // namespace lifeline::python

@@ -11,10 +11,11 @@ namespace py = pybind11;
 
 /// `_values.py` has the same constants.
 enum class Form : std::uint8_t {
-  exact,    ///< convert_to_object() restores the object with its type.
-  ordered,  ///< The same, and a NaN is an error.
-  key,      ///< Objects that are equal in Python have one encoding, and a NaN is an error.
-  json,     ///< Sequences, sets and arrays become lists.
+  exact,       ///< convert_to_object() restores the object with its type.
+  ordered,     ///< The same, and a NaN is an error.
+  key,         ///< Objects that are equal in Python have one encoding, and a NaN is an error.
+  json,        ///< Sequences, sets and arrays become lists.
+  result_key,  ///< Like `ordered`, and the values are equal if the objects are.
 };
 
 Value convert_to_value(py::handle object, Form form);
@@ -33,6 +34,10 @@ template <>
 double convert_to_number<double>(py::handle object, const char* role);
 template <>
 std::int64_t convert_to_number<std::int64_t>(py::handle object, const char* role);
+
+/// Returns the integer next to `object` in the given direction, clamped to 64 bits. A NaN is infinite in that
+/// direction. `role` names the object.
+std::int64_t round_to_integer(py::handle object, bool rounds_up, const char* role);
 
 /// Takes a new reference from the C API, or throws the pending exception if it is null.
 inline py::object take_reference(PyObject* object) {

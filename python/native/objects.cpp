@@ -92,9 +92,15 @@ void define_common_operations(py::module_& module, const auto& convert_state) {
   });
 }
 
+/// pybind11 would truncate a number that is no integer.
+std::int64_t convert_register_value(py::handle object) {
+  return convert_to_number<std::int64_t>(object, "the value of a register");
+}
+
 /// Defines `function_name(caller, name, value)`, which returns the previous value except to a task.
 void define_extremum_update(py::module_& module, const char* function_name, const auto& update) {
-  module.def(function_name, [update](py::handle caller, std::string_view name, std::int64_t value) {
+  module.def(function_name, [update](py::handle caller, std::string_view name, py::handle value_object) {
+    const std::int64_t value = convert_register_value(value_object);
     return call_as_any(caller, [&]<typename Context>(Context& context) -> std::optional<std::int64_t> {
       [[maybe_unused]] const auto previous = update(IntegerRegister(name), context, value);
       if constexpr (detail::is_task_context<Context>) {
@@ -109,21 +115,25 @@ void define_extremum_update(py::module_& module, const char* function_name, cons
 void define_register(py::module_ module) {
   using Reference = IntegerRegister;
   define_common_operations<Reference>(module, [](std::int64_t value) { return value; });
-  module.def("create", [](py::handle caller, std::string_view name, std::int64_t value) {
+  module.def("create", [](py::handle caller, std::string_view name, py::handle value_object) {
+    const std::int64_t value = convert_register_value(value_object);
     call_as_any(caller, [&](auto& context) { Reference(name).create(context, value); });
   });
-  module.def("write", [](py::handle caller, std::string_view name, std::int64_t value) {
+  module.def("write", [](py::handle caller, std::string_view name, py::handle value_object) {
+    const std::int64_t value = convert_register_value(value_object);
     call_once(caller, [&](auto& context) { Reference(name).write(context, value); });
   });
-  module.def("fetch_add", [](py::handle caller, std::string_view name, std::int64_t addend) {
+  module.def("fetch_add", [](py::handle caller, std::string_view name, py::handle addend_object) {
+    const std::int64_t addend = convert_register_value(addend_object);
     return call_once(caller, [&](auto& context) { return Reference(name).fetch_add(context, addend); });
   });
-  module.def("compare_exchange",
-             [](py::handle caller, std::string_view name, std::int64_t expected, std::int64_t desired) {
-               return call_once(caller, [&](auto& context) {
-                 return Reference(name).compare_exchange(context, expected, desired);
-               });
-             });
+  module.def("compare_exchange", [](py::handle caller, std::string_view name, py::handle expected_object,
+                                    py::handle desired_object) {
+    const std::int64_t expected = convert_register_value(expected_object);
+    const std::int64_t desired = convert_register_value(desired_object);
+    return call_once(
+        caller, [&](auto& context) { return Reference(name).compare_exchange(context, expected, desired); });
+  });
   define_extremum_update(module, "update_min", [](Reference reference, auto& context, std::int64_t value) {
     return reference.update_min(context, value);
   });
@@ -169,6 +179,9 @@ void define_accumulator(py::module_ module) {
     try {
       call_as_any(caller, [&](auto& context) { ResultAccumulator(name).add(context, std::move(result)); });
     } catch (const std::invalid_argument&) {  // A task's deferred update may hold a part of `addend`.
+      set_task_error(std::current_exception());
+      throw;
+    } catch (const std::overflow_error&) {
       set_task_error(std::current_exception());
       throw;
     }

@@ -1,8 +1,6 @@
 // `lifeline.BranchAndBound`.
 #pragma once
 
-#include <cmath>
-
 #include "tree.hpp"
 
 namespace lifeline::python {
@@ -78,11 +76,7 @@ struct OptimizationTree : Tree<KeyKind, Number> {
   static Number convert_bound(py::handle bound) {
     if constexpr (std::is_integral_v<Number>) {
       if (PyIndex_Check(bound.ptr()) == 0) {
-        const auto number = convert_to_number<double>(bound, "a bound");
-        if (std::abs(number) < 0x1p63) {
-          return static_cast<Number>(IsMaximized ? std::ceil(number) : std::floor(number));
-        }
-        return (std::isnan(number) ? IsMaximized : number > 0) ? INT64_MAX : INT64_MIN;
+        return round_to_integer(bound, IsMaximized, "a bound");
       }
     }
     return convert_to_number<Number>(bound, "a bound");

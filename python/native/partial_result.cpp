@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace lifeline::python {
 namespace {
@@ -27,7 +28,12 @@ void convert_to_floats(ArraySum& array) {
 
 void convert_to_float(PartialResult& result) {
   if (const auto* integer = std::get_if<Integer>(&result.data)) {
-    result.data = integer->value.convert_to<double>();
+    const auto number = integer->value.convert_to<double>();
+    if (std::isinf(number)) {
+      throw std::overflow_error(
+          "cannot combine results: one is a float, and the other an int beyond 1.8e308");
+    }
+    result.data = number;
   }
 }
 

@@ -135,9 +135,10 @@ Value read_value(const JsonValue& json) {
     case detail::json_kind::boolean:
       return {detail::read_json<bool>(json)};
     case detail::json_kind::integer:
-      return {Integer{decltype(Integer::value)(json.text)}};
-    case detail::json_kind::fraction:
-      return {detail::read_json<double>(json)};
+    case detail::json_kind::fraction:  // That is also the kind of an integer beyond 64 bits.
+      return json.text.find_first_of(".eE") == std::string::npos
+                 ? Value{Integer{decltype(Integer::value)(json.text)}}
+                 : Value{detail::read_json<double>(json)};
     case detail::json_kind::string:
       return {json.text};
     case detail::json_kind::array:
