@@ -30,6 +30,16 @@ def preload_file_faults(cluster):
     cluster.command_prefix.append(f"FILE_FAULT_DIRECTORY={cluster.directory}")
 
 
+def wait_until_stopped(node):
+    def is_stopped(thread_path):
+        try:
+            return "(stopped)" in (thread_path / "status").read_text()
+        except OSError:  # The thread has exited.
+            return True
+
+    wait_until(lambda: all(map(is_stopped, Path(f"/proc/{node.pid}/task").iterdir())), "the stop of the node")
+
+
 class GatedJob:
     """An optimization that is slow until open_gate(). `offset` distinguishes its answers from another's."""
 
@@ -214,6 +224,7 @@ def test_backup_with_an_older_partial_file_takes_back_no_reply_without_consent(c
     run_operation(cluster.job_directory, "create", 1)
     cluster.take_snapshot()
     node.send_signal(signal.SIGSTOP)
+    wait_until_stopped(node)
     backup = shutil.copytree(cluster.job_directory, cluster.directory / "backup")
     node.send_signal(signal.SIGCONT)
     run_operation(cluster.job_directory, "write", 2)
@@ -289,7 +300,7 @@ def test_paused_node_changes_no_file_of_the_next_job_at_its_path(cluster, job_ty
     node = job.start_node("--snapshot-interval-s", 0.05)
     cluster.command_prefix = []
     (cluster.directory / f"stop-{name}").touch()
-    wait_until(lambda: "(stopped)" in Path(f"/proc/{node.pid}/status").read_text(), "the stop of the node")
+    wait_until_stopped(node)
     WAYS_TO_FREE_A_PATH[way](job.directory)
     next_job = job_type(cluster, offset=200)
     next_job.suspend_after_progress()

@@ -9,6 +9,8 @@ import pytest
 LEASE_S = 2.0
 OUTAGE_S = 60
 
+ignore_temporary_files = shutil.ignore_patterns(".*", "pending-*")
+
 
 def select_replica_set(cluster):
     """Return a member and its backup neighbors, such that a majority of the voters is not among them."""
@@ -125,7 +127,7 @@ def test_node_with_a_seed_and_its_own_directory_changes_nothing(cluster, search,
     cluster.take_snapshot()
     private_directory = cluster.directory / "private"
     if directory_kind == "old":
-        shutil.copytree(cluster.job_directory, private_directory, ignore=shutil.ignore_patterns(".*"))
+        shutil.copytree(cluster.job_directory, private_directory, ignore=ignore_temporary_files)
     time.sleep(1)
     saved_task_count = cluster.take_snapshot()
     cluster.kill_nodes(old_nodes)
@@ -142,7 +144,7 @@ def test_node_with_an_old_copy_of_the_directory_corrupts_no_snapshot(cluster, se
     nodes = search.start_job(3)
     cluster.take_snapshot()
     old_directory = cluster.directory / "old"
-    shutil.copytree(cluster.job_directory, old_directory, ignore=shutil.ignore_patterns(".*"))
+    shutil.copytree(cluster.job_directory, old_directory, ignore=ignore_temporary_files)
     time.sleep(2)
     stale_node = cluster.start_node("--job-dir", old_directory)
     stale_node.assert_exit_code(1)
