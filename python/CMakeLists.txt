@@ -12,6 +12,7 @@ Python_add_library(python_native MODULE WITH_SOABI
   native/fold.cpp
   native/integer_maximization.cpp
   native/integer_minimization.cpp
+  native/job_state.cpp
   native/module.cpp
   native/object_parts.cpp
   native/objects.cpp

@@ -5,6 +5,7 @@ numbers and hash seed. So it serves as the digest of a search, and shows whether
 """
 
 import collections
+import ctypes
 import enum
 import hashlib
 import itertools
@@ -349,6 +350,8 @@ class Describer:
         return f"function {function.__qualname__} {function.__globals__.get('__name__')}".encode(), parts
 
     def reduce_value(self, value: Any) -> Any:
+        if isinstance(value, ctypes.CDLL):
+            raise TypeError("its state is an address, and the functions that have been called")
         return reduce_object(value, 4)
 
     def describe_opaque_value(self, value: Any, _error: Exception) -> bytes:

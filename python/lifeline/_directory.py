@@ -1,48 +1,49 @@
 """The files of a Python job in `python/` of its job directory, and its command line."""
 
 import contextlib
-import json
 import os
+import re
 import shlex
 import sys
-import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _native
 from ._comparison import compare_with_node
-from ._definition import (
-    Definition,
-    convert_header,
-    find_changed_part,
-    list_changed_files,
-    list_changed_variables,
-    make_definition,
-    split_definition,
-)
-from ._documents import parse_json
-from ._errors import InputError
+from ._definition import Definition, Header, make_definition, split_definition
+from ._errors import InputError, JobError
+from ._files import create_file, has_valid_checksum, read_file, write_file
 from ._forking import NODE_ENVIRONMENT
-from ._job_definitions import JobDefinitions, StoredDefinitions
+from ._identity import describe_difference
+from ._locations import LOCATIONS_VARIABLE, Locations, find_path, format_locations, relocate_path
 from ._searches import PythonSearch
 from ._solvers import Solver
+from ._sources import PACKAGE_DIRECTORY
 
-PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 TOOL_PATH = PACKAGE_DIRECTORY / "bin/lifeline"
+PROGRAM_START = b"#!/bin/sh\n"
 
 # A list is one job with `--instances`.
 Searches = PythonSearch | Solver | list[Any]
 
 
-def write_file(path: Path, contents: bytes, mode: int = 0o600) -> Path:
-    """Replace the file atomically and durably, since nodes may be starting."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix="partial-", delete=False) as file:
-        file.write(contents)
-        file.flush()
-        os.fchmod(file.fileno(), mode)
-        os.fsync(file.fileno())
-    return Path(file.name).replace(path)
+class JobState(NamedTuple):
+    """What the runtime has recorded, from its checked reader."""
+
+    problem_fingerprint: str  # Empty without a job.
+    result: bytes | None
+    has_damaged_result: bool  # Also if result.json is that of another job.
+
+
+class StoredSearch(NamedTuple):
+    program_path: Path  # Of this call. It becomes `python/program` unless the runtime refuses it.
+    arguments: list[str]  # They state the problem.
+    changed_libraries: list[str]  # Since the job began.
+
+
+def add_program_header(body: bytes) -> bytes:
+    return PROGRAM_START + f"# Checksum of the rest: {_native.compute_fingerprint(body)}\n".encode() + body
 
 
 def format_witness(witness: Any) -> bytes:
@@ -62,36 +63,78 @@ def get_program_kind(search: object) -> str:
     return kind
 
 
+def make_command(program_path: Path, subcommand: str, *arguments: str) -> list[str]:
+    """The shell also runs the program from a file system that is mounted with `noexec`."""
+    return ["/bin/sh", str(program_path), subcommand, *arguments]
+
+
+def select_working_directory(header: Header, stored_header: Header) -> str:
+    """Return that in which the job began, or the one to which its project has moved."""
+    current = header["working_directory"]
+    original = stored_header.get("working_directory", current)
+    directories = stored_header.get("job_directory", header["job_directory"]), header["job_directory"]
+    moved = relocate_path(original, *directories)
+    return current if moved == current else next(filter(os.path.isdir, (original, moved)), current)
+
+
+def make_locations(header: Header, stored_header: Header, stored_definition: bytes) -> Locations:
+    """The job keeps its list of libraries, whichever others this process has loaded."""
+    return Locations(
+        definition_fingerprint=_native.compute_fingerprint(stored_definition),
+        job_directory=header["job_directory"],
+        working_directory=select_working_directory(header, stored_header),
+        import_path=header["path"],
+        native_libraries={
+            name: header["native_libraries"][name][0]
+            if name in header["native_libraries"]
+            else find_path(path, stored_header["job_directory"], header["job_directory"])
+            for name, (path, _) in stored_header.get("native_libraries", {}).items()
+        },
+    )
+
+
 class JobDirectory:
+    """The runtime's fingerprints decide which job it holds. No call replaces an input file of another."""
+
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
         self.python_path = self.path / "python"
         self.program_path = self.python_path / "program"
-        self.definition_path = self.python_path / "definition"
         self.result_path = self.path / "result.json"
 
-    def has_job(self) -> bool:
-        return (self.path / "job.json").exists() or (self.path / "slurm").exists()
+    def is_submitted_to_slurm(self) -> bool:
+        return (self.path / "slurm/command").exists()
 
-    def has_float_objective(self) -> bool:
-        return self.program_path.exists() and b"mize-float " in self.program_path.read_bytes()
+    def read_state(self) -> JobState:
+        return JobState(*_native.read_job_state(os.fsencode(self.path)))
 
-    def read_definitions(self) -> JobDefinitions:
-        """Neither a solver nor a job of format 1 has any."""
-        stored = StoredDefinitions(layouts={}, module_names={})
-        with contextlib.suppress(OSError), self.definition_path.open("rb") as file:
-            if (line := file.readline()).startswith(b"{"):
-                stored = split_definition(line)[0].get("definitions", stored)
-        return JobDefinitions(stored, parse_json)
+    def read_header(self) -> Header | None:
+        """Return that of the recorded problem, or else that of a job in Slurm's queue. A solver has none."""
+        try:
+            definition = _native.read_recorded_definition(os.fsencode(self.path))
+        except OSError as error:
+            raise JobError(str(error)) from None
+        definition = definition or self.read_pending_definition()
+        return split_definition(definition)[0] if definition else None
+
+    def read_pending_definition(self) -> bytes | None:
+        match = re.search(rb'"definition_fingerprint": "(\w+)"', read_file(self.program_path) or b"")
+        definition = read_file(self.python_path / f"definition-{match[1].decode()}") if match else None
+        return definition if definition and has_valid_checksum(definition) else None
+
+    def store_file(self, name: str, contents: bytes, mode: int = 0o600) -> Path:
+        """Name it by its contents. A file of release 0.4.0 has just `name`, which its Slurm command needs."""
+        if read_file(self.python_path / name) == contents:
+            return self.python_path / name
+        path = self.python_path / f"{name}-{_native.compute_fingerprint(contents)}"
+        return write_file(path, contents, mode)
 
     def store_search(
         self, search: Searches, process_state: Iterable[str], compare_with_caller: bool
-    ) -> list[str]:
-        """Write the program and the definition, and return the arguments that state the problem.
-
-        Raise InputError if the directory holds another search.
-        """
-        kinds = {get_program_kind(element) for element in (search if isinstance(search, list) else [search])}
+    ) -> StoredSearch:
+        """Write the program and the input. Raise InputError if the directory holds another Python search."""
+        searches = search if isinstance(search, list) else [search]
+        kinds = set(map(get_program_kind, searches))
         if len(kinds) != 1:
             raise ValueError(f"expected a list of searches of one kind, got the kinds {sorted(kinds)}")
         if isinstance(process_state, str):
@@ -99,90 +142,104 @@ class JobDirectory:
         self.path.mkdir(0o700, parents=True, exist_ok=True)
         if os.geteuid() not in (0, self.path.stat().st_uid):
             raise InputError(f"job_dir: {self.path} belongs to another user")
-        if self.has_job() and not self.definition_path.exists():
-            raise self.make_mismatch_error("a job without the file python/definition")
         self.python_path.mkdir(0o700, exist_ok=True)
-        kind, first_search = kinds.pop(), search[0] if isinstance(search, list) else search
-        if isinstance(first_search, Solver):
-            problems = self.store_solvers(search)
-            command = shlex.quote(str(PACKAGE_DIRECTORY / "bin" / kind))
-        else:
-            self.store_definition(search, kind, list(process_state), compare_with_caller)
-            problems = [
-                [os.devnull if index else str(self.definition_path), f"--search-index={index}"]
-                for index in range(len(search) if isinstance(search, list) else 0)
-            ]
-            interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
-            command = f'{interpreter} "${{0%/*}}"'
-        assignments = " ".join(f"{name}={value}" for name, value in NODE_ENVIRONMENT.items())
-        script = f'#!/bin/sh\nexport {assignments}\nexec {command} "$@"\n'
-        write_file(self.program_path, os.fsencode(script), 0o700)
-        if not isinstance(search, list):
-            return [str(self.definition_path)]
-        lines = os.fsencode("".join(shlex.join(problem) + "\n" for problem in problems))
-        return [f"--instances={write_file(self.python_path / 'instances', lines)}"]
+        if isinstance(searches[0], Solver):
+            return self.store_solvers(search, kinds.pop())
+        return self.store_python_search(search, kinds.pop(), list(process_state), compare_with_caller)
 
-    def store_solvers(self, solvers: Any) -> list[list[str]]:
-        """Return the arguments of each instance, if `solvers` is a list."""
+    def store_solvers(self, solvers: Any, kind: str) -> StoredSearch:
+        program_path = self.store_program(shlex.quote(str(PACKAGE_DIRECTORY / "bin" / kind)), {})
         if not isinstance(solvers, list):
-            self.store_solver_input(solvers.format_input())
-            return []
-        texts = [solver.format_input() for solver in solvers]
-        self.store_solver_input(json.dumps(texts))
-        paths = [self.python_path / f"input-{index}" for index in range(len(texts))]
-        return [[str(write_file(path, text.encode()))] for path, text in zip(paths, texts)]
+            path = self.store_file("definition", solvers.format_input().encode())
+            return StoredSearch(program_path, [str(path)], [])
+        problems = [
+            [str(self.store_file(f"input-{index}", solver.format_input().encode()))]
+            for index, solver in enumerate(solvers)
+        ]
+        return StoredSearch(program_path, self.store_instances(problems), [])
 
-    def store_solver_input(self, text: str) -> None:
-        if not self.has_job():
-            write_file(self.definition_path, text.encode())
-        elif self.definition_path.read_bytes() != text.encode():
-            raise self.make_mismatch_error("a job with other input")
-
-    def store_definition(
+    def store_python_search(
         self, search: Searches, kind: str, process_state: list[str], compare_with_caller: bool
-    ) -> None:
-        """Two pickles of one search differ, so a job keeps its first."""
-        definition = make_definition(search, kind, process_state)
+    ) -> StoredSearch:
+        definition = make_definition(search, kind, process_state, os.path.realpath(self.path))
         if compare_with_caller:
             compare_with_node(search if isinstance(search, list) else [search], definition)
-        if self.has_job():
-            self.verify_stored_definition(search, definition, process_state)
-        else:
-            write_file(self.definition_path, definition.data)
-
-    def verify_stored_definition(
-        self, search: Searches, definition: Definition, process_state: list[str]
-    ) -> None:
-        stored_definition = self.definition_path.read_bytes()
-        if not stored_definition.startswith(b"{"):
-            raise self.make_mismatch_error("a search with other data or source code")
-        stored_header = split_definition(stored_definition)[0]
-        header = convert_header(definition.header, stored_header, search, process_state)
-        if (stored_header["kind"], stored_header["digest"]) != (header["kind"], header["digest"]):
-            path = find_changed_part(definition, stored_header)
-            raise self.make_mismatch_error(
-                "a search with other data or source code" + (f", as in `{path}`" if path else "")
-            )
-        if names := list_changed_variables(header, stored_header):
-            raise self.make_mismatch_error(
-                f"a search with another value of {', '.join(names[:5])}. List a variable that is no input of "
-                "the search, such as a start time, in `process_state`"
-            )
-        # In an unfinished job, the nodes compare the modules that they need.
-        if self.result_path.exists() and (changed_files := list_changed_files(stored_header)):
-            raise self.make_mismatch_error(
-                f"a result from other source code in {', '.join(changed_files[:5])}"
-            )
-
-    def make_mismatch_error(self, contents: str) -> InputError:
-        return InputError(
-            f"job_dir: {self.path} holds {contents}. Choose another directory, or open that job "
-            "with `lifeline.Job`"
+        data = self.select_definition(
+            definition,
+            lambda header, may_run: describe_difference(definition, header, search, process_state, may_run),
         )
+        header, stored_header = definition.header, split_definition(data)[0]
+        interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
+        variables = {LOCATIONS_VARIABLE: format_locations(make_locations(header, stored_header, data))}
+        arguments = [str(self.store_file("definition", data))]
+        if isinstance(search, list):
+            paths = arguments + [os.devnull] * (len(search) - 1)
+            arguments = self.store_instances(
+                [[path, f"--search-index={index}"] for index, path in enumerate(paths)]
+            )
+        changed_libraries = [
+            path
+            for name, (path, digest) in header["native_libraries"].items()
+            if stored_header.get("native_libraries", {}).get(name, [digest])[-1] != digest
+        ]
+        program_path = self.store_program(f'{interpreter} "${{0%/*}}"', variables)
+        return StoredSearch(program_path, arguments, changed_libraries)
 
-    def make_command(self, subcommand: str, *arguments: object) -> list[str]:
-        """The shell also runs the program from a file system that is mounted with `noexec`."""
-        return ["/bin/sh", str(self.program_path), subcommand, *map(str, arguments)]
+    def select_definition(
+        self, definition: Definition, describe_other_search: Callable[[Header, bool], str | None]
+    ) -> bytes:
+        """Two pickles of one search differ, so all calls with that search pass the runtime the first."""
+        recorded = None
+        with contextlib.suppress(OSError):  # The launcher restores a damaged problem from its argument.
+            recorded = _native.read_recorded_definition(os.fsencode(self.path))
+        if recorded is not None:
+            may_run = self.read_state().result is None
+            if difference := describe_other_search(split_definition(recorded)[0], may_run):
+                raise self.make_mismatch_error(f"job_dir: {self.path} holds {difference}")
+            return recorded
+        # The job of an earlier call may be starting, or may wait in Slurm's queue.
+        link_path = self.python_path / f"first-definition-{definition.header['digest'][:16]}"
+        own_path = self.store_file("definition", definition.data)
+        first_name = os.fsdecode(create_file(link_path, os.fsencode(own_path.name)))
+        if first_name == own_path.name:
+            return definition.data
+        with contextlib.suppress(OSError, ValueError):
+            if has_valid_checksum(first := (self.python_path / first_name).read_bytes()):
+                header = split_definition(first)[0]
+                directory = select_working_directory(definition.header, header)
+                if directory == definition.header["working_directory"]:
+                    if not describe_other_search(header, False):
+                        own_path.unlink(missing_ok=True)
+                        return first
+        write_file(link_path, os.fsencode(own_path.name))
+        return definition.data
+
+    def store_instances(self, problems: list[list[str]]) -> list[str]:
+        lines = os.fsencode("".join(shlex.join(problem) + "\n" for problem in problems))
+        return [f"--instances={self.store_file('instances', lines)}"]
+
+    def store_program(self, command: str, variables: dict[str, str]) -> Path:
+        assignments = (f"{name}={shlex.quote(text)}" for name, text in (NODE_ENVIRONMENT | variables).items())
+        body = os.fsencode(f'export {" ".join(assignments)}\nexec {command} "$@"\n')
+        script = add_program_header(body)
+        return write_file(self.python_path / f"program-{_native.compute_fingerprint(script)}", script, 0o700)
+
+    def publish_program(self, path: Path) -> None:
+        write_file(self.program_path, path.read_bytes(), 0o700)
+        if not os.access(self.program_path, os.X_OK):
+            self.program_path.chmod(0o700)
+
+    def verify_program(self) -> None:
+        """That of release 0.4.0 has no checksum."""
+        script = read_file(self.program_path) or b""
+        has_old_form = script.startswith(PROGRAM_START + b"export ") and script.endswith(b' "$@"\n')
+        if not has_old_form and script != add_program_header(script.split(b"\n", 2)[-1]):
+            raise JobError(
+                f"{self.program_path} is missing or damaged; the call that started the job rewrites it"
+            )
+
+    def make_mismatch_error(self, cause: str) -> InputError:
+        return InputError(f"{cause}. Choose another directory, or open that job with `lifeline.Job`")
 
     def format_options(self, options: dict[str, Any]) -> list[str]:
         """Turn keyword arguments into options: `time_limit_s=5` into `--time-limit-s=5`."""
@@ -190,9 +247,9 @@ class JobDirectory:
         for name, value in options.items():
             option = "--" + name.replace("_", "-")
             if name == "initial_solution" and not isinstance(value, os.PathLike | None):
-                value = write_file(self.python_path / "initial-solution.json", format_witness(value))
+                value = self.store_file("initial-solution.json", format_witness(value))
             elif name == "schedule" and isinstance(value, list | tuple):
-                value = write_file(self.python_path / "schedule", "\n".join(value).encode())
+                value = self.store_file("schedule", "\n".join(value).encode())
             if name == "sbatch_option" and isinstance(value, list | tuple):
                 words += [f"{option}={element}" for element in value]
             elif isinstance(value, list | tuple):

@@ -9,6 +9,7 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING
 
+from ._files import CHECKSUM_SIZE, append_checksum, has_valid_checksum
 from ._tasks import dump_exception, load_task
 
 if TYPE_CHECKING:
@@ -60,7 +61,7 @@ def record_exception(exception: BaseException, trace: TracebackType | None) -> s
         assert exception_directory is not None
         path = exception_directory / f"exception-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
         partial_path = path.with_name(f"partial-{path.name}-{os.getpid()}")
-        partial_path.write_bytes(pickle.dumps((text, dump_exception(exception))))
+        partial_path.write_bytes(append_checksum(pickle.dumps((text, dump_exception(exception)))))
         partial_path.replace(path)
     return text
 
@@ -69,7 +70,9 @@ def make_job_exception(error: str, directory: Path) -> BaseException:
     """Return the exception for the `error` of a result document: that of the task, if it can be restored."""
     for path in directory.glob("exception-*"):
         with contextlib.suppress(Exception):  # Its class may be missing here, or refuse its own `args`.
-            text, pickled_exception = pickle.loads(path.read_bytes())
+            if not has_valid_checksum(contents := path.read_bytes()):
+                continue
+            text, pickled_exception = pickle.loads(contents[:-CHECKSUM_SIZE])
             if text in error:
                 exception: BaseException = load_task(pickled_exception)
                 if isinstance(exception, Exception):  # A task's SystemExit must not end the caller.

@@ -1,6 +1,7 @@
 """Runs a launcher while the caller waits: passes on its output, shows the progress, and forwards Ctrl-C."""
 
 import codecs
+import contextlib
 import os
 import selectors
 import signal
@@ -11,7 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import IO, Any
 
-from ._directory import PACKAGE_DIRECTORY, TOOL_PATH
+from ._directory import TOOL_PATH
+from ._processes import open_exit_code_file, read_exit_code, start_process
 
 MAX_DIAGNOSTIC_SIZE = 4000
 PROGRESS_DELAY_S = 1.0
@@ -19,18 +21,6 @@ PROGRESS_DELAY_S = 1.0
 
 def is_interactive() -> bool:
     return sys.stderr is not None and (sys.stderr.isatty() or "ipykernel" in sys.modules)
-
-
-def start_bound_process(command: list[str], stderr: int) -> "subprocess.Popen[bytes]":
-    """In a session of its own, it gets Ctrl-C once, and only from this process."""
-    prefix = [sys.executable, "-I", "-S", str(PACKAGE_DIRECTORY / "_bind_to_parent.py"), str(os.getpid())]
-    return subprocess.Popen(
-        [*prefix, *command],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=stderr,
-        start_new_session=True,
-    )
 
 
 class ForegroundCommand:
@@ -44,7 +34,10 @@ class ForegroundCommand:
         self.progress_width = 0
         self.watcher: subprocess.Popen[bytes] | None = None
         self.selector = selectors.PollSelector()
-        self.process = start_bound_process(command, subprocess.PIPE)
+        self.exit_code_file = open_exit_code_file()
+        self.process = start_process(
+            command, self.exit_code_file, True, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        )
         self.pipes = [self.process.stdout, self.process.stderr]
         self.register_pipe(self.process.stdout, self.write_output)
         self.register_pipe(self.process.stderr, self.write_diagnostic)
@@ -55,7 +48,8 @@ class ForegroundCommand:
             while True:
                 try:
                     self.forward_output()
-                    return self.process.wait()
+                    self.process.wait()
+                    return read_exit_code(self.exit_code_file)
                 except KeyboardInterrupt:
                     self.is_interrupted = True
                     self.process.send_signal(signal.SIGINT)
@@ -64,11 +58,13 @@ class ForegroundCommand:
 
     def stop_processes(self) -> None:
         if self.watcher is not None:
-            self.watcher.kill()
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.watcher.pid, signal.SIGKILL)
             self.watcher.communicate()
         if self.process.poll() is None:  # Another exception, such as that of a signal handler, suspends too.
             self.process.send_signal(signal.SIGINT)
         self.process.communicate()
+        self.exit_code_file.close()
         self.draw_progress("")
 
     def register_pipe(self, pipe: IO[bytes] | None, write_text: Callable[[str], None]) -> None:
@@ -96,7 +92,10 @@ class ForegroundCommand:
                 "--timeout-s=3600",
                 f"--job-dir={self.progress_directory}",
             ]
-            self.watcher = start_bound_process(command, subprocess.DEVNULL)
+            with open_exit_code_file() as exit_code_file:
+                self.watcher = start_process(
+                    command, exit_code_file, True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+                )
             self.register_pipe(
                 self.watcher.stdout, lambda text: self.draw_progress(text.strip().rpartition("\n")[2])
             )

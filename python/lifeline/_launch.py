@@ -3,19 +3,18 @@
 import contextlib
 import os
 import shutil
-import subprocess
 import tempfile
-import threading
 from collections.abc import Iterable
 from typing import Any
 
-from ._directory import TOOL_PATH, JobDirectory, Searches
+from ._directory import TOOL_PATH, JobDirectory, Searches, make_command
 from ._documents import Document
 from ._errors import JobError
 from ._foreground import ForegroundCommand
-from ._job import Job, make_exit_error
+from ._job import Call, Job, make_exit_error
 from ._searches import PythonSearch
 from ._solvers import Solver
+from ._submitters import Submitter
 
 SLURM_OPTION_NAMES = (
     "max_nodes",
@@ -33,6 +32,12 @@ START_POLL_INTERVAL_S = 0.05
 
 def make_temporary_directory() -> JobDirectory:
     return JobDirectory(tempfile.mkdtemp(prefix="lifeline-job-"))
+
+
+def open_job(call: Call) -> Job:
+    job = Job(call.files.path)
+    job._call = call
+    return job
 
 
 def run(
@@ -57,10 +62,11 @@ def run(
     files = make_temporary_directory() if job_dir is None else JobDirectory(job_dir)
     is_disposable = job_dir is None
     try:
-        problem_arguments = files.store_search(search, process_state, compare_with_caller)
-        document = Job(files.path)._run_launcher(
-            [*files.format_options(options), *problem_arguments], progress
-        )
+        stored_search = files.store_search(search, process_state, compare_with_caller)
+        call = Call(files, stored_search, "run", files.format_options(options))
+        initial_state = call.prepare_start()
+        job = open_job(call)
+        document = job._run_launcher(stored_search.program_path, call.arguments, initial_state, progress)
     except BaseException:
         # A suspended job can be resumed, and the task of a failed one can be replayed.
         is_disposable = is_disposable and not any(files.path.glob("run-*"))
@@ -87,11 +93,12 @@ def submit(
     Otherwise it runs on this machine, and they are those of `APP run`.
     """
     files = JobDirectory(job_dir)
-    problem_arguments = files.store_search(search, process_state, compare_with_caller)
-    job = Job(files.path)
+    stored_search = files.store_search(search, process_state, compare_with_caller)
     uses_slurm = "max_nodes" in options
     slurm_options = {name: options.pop(name) for name in SLURM_OPTION_NAMES if uses_slurm and name in options}
-    arguments = [*files.format_options(options), *problem_arguments]
+    call = Call(files, stored_search, "node" if uses_slurm else "run", files.format_options(options))
+    initial_state = call.prepare_start()
+    job = open_job(call)
     if uses_slurm:
         command = [
             str(TOOL_PATH),
@@ -100,23 +107,20 @@ def submit(
             *files.format_options(slurm_options),
             "--",
             str(files.program_path),
-            *arguments,
+            *call.arguments,
         ]
     else:
-        command = job._make_run_command(arguments)
-    log_offset = job._log_path.stat().st_size if job._log_path.exists() else 0
-    has_result = files.result_path.exists()
-    process = job._start_submitter(command)
-    # Whether a stored result answers this problem is known only from the exit code.
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        process.wait(None if has_result else SLURM_REJECTION_TIMEOUT_S if uses_slurm else 0)
-    while not uses_slurm and process.poll() is None and not is_running(job):
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(START_POLL_INTERVAL_S)
-    if process.returncode is None:
-        threading.Thread(target=process.wait, daemon=True).start()
-    else:
-        job._check_exit_code(process.returncode, job._read_log(log_offset))
+        command = job._make_run_command(stored_search.program_path, call.arguments)
+    with contextlib.closing(Submitter(command, files.python_path)) as submitter:
+        exit_code = submitter.wait_for_exit(
+            None if initial_state.result else SLURM_REJECTION_TIMEOUT_S if uses_slurm else 0
+        )
+        while not uses_slurm and exit_code is None and not is_running(job):
+            exit_code = submitter.wait_for_exit(START_POLL_INTERVAL_S)
+        if exit_code is None:
+            call.accept_job(job._read_state())
+        else:
+            job._check_exit_code(exit_code, submitter.read_diagnostics(), initial_state)
     return job
 
 
@@ -140,9 +144,10 @@ def check(
     """
     files = make_temporary_directory()
     try:
-        problem_arguments = files.store_search(search, process_state, compare_with_caller)
+        program_path, arguments, _ = files.store_search(search, process_state, compare_with_caller)
+        files.publish_program(program_path)
         command = ForegroundCommand(
-            files.make_command("check", *files.format_options(options), *problem_arguments), None
+            make_command(program_path, "check", *files.format_options(options), *arguments), None
         )
         exit_code = command.wait_for_exit()
     finally:

@@ -7,6 +7,7 @@ import importlib.abc
 import importlib.machinery
 import inspect
 import linecache
+import os
 import pickle
 import sys
 from collections.abc import Callable, Iterator
@@ -15,13 +16,16 @@ from typing import Any, NamedTuple
 
 from . import _errors, _native, _pickling
 from ._changes import SET_UP_METHOD_NAMES, forbid_changes
-from ._definition import hash_file, split_definition
+from ._definition import Header, split_definition
 from ._description import Describer, Description
+from ._files import has_valid_checksum
 from ._format_1 import VariableCodecOfFormat1, load_search_of_format_1
 from ._libraries import LibraryState, verify_libraries
+from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._searches import count_parameters
+from ._sources import describe_missing_guard, hash_file, is_excluded_module, is_user_file
 from ._variables import ModuleSynchronizer
 
 MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
@@ -72,13 +76,11 @@ class SynchronizingLoader:
 class SynchronizingFinder(importlib.abc.MetaPathFinder):
     """Makes each imported module equal to the caller's, or refuses it."""
 
-    def __init__(
-        self,
-        modules: dict[str, tuple[str, str]],
-        synchronizer: ModuleSynchronizer,
-        library_state: LibraryState,
-    ) -> None:
-        self.modules = modules
+    def __init__(self, header: Header, synchronizer: ModuleSynchronizer, library_state: LibraryState) -> None:
+        self.modules = header["modules"]
+        self.importing_modules = header.get("importing_modules", [])
+        # Format 1 lacks the modules that only a task imports.
+        self.user_directories = set(filter(is_user_file, sys.path)) if "format" in header else set()
         self.synchronizer = synchronizer
         self.library_state = library_state
         self.is_importing_own_module = False
@@ -108,10 +110,16 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
             if is_own:
                 self.synchronizer.add_module(name)
 
+    def is_user_module(self, name: str, path: str) -> bool:
+        """A module that a library generates is not on the import path."""
+        directory = path.removesuffix("/__init__.py").rsplit("/", name.count(".") + 1)[0]
+        return directory in self.user_directories and not is_excluded_module(name)
+
     def find_spec(self, name: str, path: Any, target: Any = None) -> importlib.machinery.ModuleSpec | None:
-        if name not in self.modules and name not in self.library_state.settings:
-            return None
-        specs = (finder.find_spec(name, path, target) for finder in sys.meta_path if finder is not self)
+        if name in self.importing_modules:
+            raise SourceMismatchError(describe_missing_guard(name))
+        finders = [finder for finder in sys.meta_path if finder is not self and hasattr(finder, "find_spec")]
+        specs = (finder.find_spec(name, path, target) for finder in finders)
         spec = next((spec for spec in specs if spec is not None), None)
         if spec is None or spec.loader is None:
             return spec
@@ -122,6 +130,11 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
                     f"the source code of the module {name} in {spec.origin} differs from that "
                     f"of {expected_path} when the job began"
                 )
+        elif spec.origin and os.path.isfile(spec.origin) and self.is_user_module(name, spec.origin):
+            raise SourceMismatchError(
+                f"the job has no hash of the module {name} in {spec.origin}, so it could not notice an edit. "
+                "Import that module in the script too, before the job starts"
+            )
         if name in self.synchronizer.state.variables or name in self.library_state.settings:
             spec.loader = SynchronizingLoader(spec.loader, self)  # type: ignore[assignment]
         return spec
@@ -166,16 +179,30 @@ class LoadedSearches(NamedTuple):
     describe_search: Callable[[], Description]
 
 
-def load_definition(definition: bytes) -> LoadedSearches:
+def enter_locations(header: Header, locations: Locations | None) -> None:
+    """In a job directory, a relative path of a task finds no file of another project."""
+    # `_main.py` has added the first entry.
+    sys.path[:1] = locations["import_path"] if locations else header["path"]
+    directories = locations or header
+    for directory in filter(None, (directories.get("working_directory"), directories.get("job_directory"))):
+        with contextlib.suppress(OSError):
+            return os.chdir(directory)
+
+
+def load_definition(definition: bytes, locations: Locations | None = None) -> LoadedSearches:
+    if not definition.startswith(b'{"kind"') and not has_valid_checksum(definition):  # Format 1 has none.
+        raise ValueError("the file python/definition-* was damaged when the job began; use a new job_dir")
     header, pickles = split_definition(definition)
     module_state, library_state, pickled_search = pickle.loads(pickles)
-    sys.path[:1] = header["path"]  # `_main.py` has added the first entry.
+    if locations and locations["definition_fingerprint"] != _native.compute_fingerprint(definition):
+        locations = None
+    enter_locations(header, locations)
     sys.setrecursionlimit(header.get("recursion_limit", sys.getrecursionlimit()))
     import_cloudpickle()  # Before the fork, and before an import can need it.
     synchronizer = ModuleSynchronizer(
         module_state, VariableCodec if "format" in header else VariableCodecOfFormat1
     )
-    finder = SynchronizingFinder(header["modules"], synchronizer, library_state)
+    finder = SynchronizingFinder(header, synchronizer, library_state)
     sys.meta_path.insert(0, finder)
     linecache.cache.update({name: (0, None, lines, name) for name, lines in header["cells"].items()})
     with finder.defer_verification():
@@ -197,7 +224,7 @@ class LoadedDefinition:
 
     def load_once(self, definition: bytes) -> None:
         try:
-            self.outcome = self.outcome or load_definition(definition)
+            self.outcome = self.outcome or load_definition(definition, read_locations(sys.argv[2]))
         except Exception as error:
             self.outcome = error
 

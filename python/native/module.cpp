@@ -6,7 +6,9 @@
 #include <map>
 
 #include "instances/dispatching_program.hpp"
+#include "job_state.hpp"
 #include "launcher/child_processes.hpp"
+#include "os/program_fingerprint.hpp"
 #include "processes/template_server.hpp"
 #include "programs.hpp"
 #include "python_context.hpp"
@@ -72,10 +74,12 @@ PYBIND11_MODULE(_native, module) {
   using namespace lifeline::python;
   module.attr("version") = LIFELINE_VERSION;
   module.def("run_program", run_program);
+  module.def("set_program_identity", lifeline::detail::set_program_identity);
   module.def("fork_without_handlers", fork_without_handlers);
   module.def("format_value",
              [](py::handle value) { return convert_to_value(value, Form::ordered).report(); });
   define_context(module);
+  define_job_readers(module);
   define_objects(module);
   define_task_copies(module);
 }

@@ -141,6 +141,10 @@ class ProgramCommands {
       return run_check(check_, *program_, problem_values_,
                        [this](const Bytes& problem) { return run_sequential_search(problem); });
     }
+    if (node_.is_job_check) {
+      parse_problem();
+      return compare_with_recorded_job(node_);
+    }
     raise_descriptor_limit();
     if (node_.job.snapshot_interval == Duration{}) {
       node_.job.snapshot_interval = max_option_duration;
@@ -207,6 +211,7 @@ class ProgramCommands {
     add_common_options(command);
     add_text_option(command, "--job-dir", "DIR", "The job directory", node_.job_directory);
     add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
+    add_flag_option(command, "--job-check", "", node_.is_job_check)->group("");
     add_integer_option(command, "--workers",
                        "Compute threads of each node (default: its share of the allowed CPUs)",
                        node_.worker_count, 0, max_worker_count);
@@ -272,7 +277,6 @@ class ProgramCommands {
                     uses_default_problem_);
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
-    add_flag_option(command, "--job-check", "", node_.is_job_check)->group("");
     add_text_option(command, "--deadline-file", "FILE", "", deadline_path_)->group("");
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
     add_integer_option(command, "--initial-node-count", "", node_.job.initial_node_count, 1, UINT32_MAX)

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "os/console.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/system.hpp"
+#include "program/mapped_files.hpp"
 #include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
@@ -35,6 +37,21 @@ void verify_stored_derived_data(Program& program, const NodeSettings& settings) 
         "--job-dir to compute the result, or `lifeline wait` to print the stored one",
         settings.job_directory.string()));
   }
+}
+
+ExitCode compare_with_recorded_job(const NodeSettings& settings) {
+  const JobDirectory directory(settings.job_directory);
+  try {
+    directory.check_fingerprints(directory.read_unchecked_state(),
+                                 {.program = get_program_fingerprint(),
+                                  .problem = compute_fingerprint(settings.problem.value()),
+                                  .mapped_files = list_mapped_files(),
+                                  .invocation = settings.invocation});
+  } catch (const OtherJobError& error) {
+    print_diagnostic(error.what());
+    return ExitCode::other_job;
+  }
+  return ExitCode::success;
 }
 
 }  // namespace lifeline::detail

@@ -78,9 +78,6 @@ class NodeProcess {
       exit_code = *step;
     } catch (const ArgumentError& error) {
       exit_code = report_error(error.what(), ExitCode::bad_input);
-    } catch (const OtherJobError& error) {
-      exit_code =
-          report_error(error.what(), settings_.is_job_check ? ExitCode::other_job : ExitCode::failure);
     } catch (const InputError& error) {
       exit_code = report_error(error.what(), ExitCode::bad_input);
     } catch (const std::exception& error) {

@@ -38,8 +38,7 @@ struct NodeSettings {
   Duration leave_timeout = std::chrono::seconds(10);
   Duration join_timeout = std::chrono::seconds(60);
   std::filesystem::path event_log_path;
-  /// `lifeline submit` has started the node only to compare it with the job in the directory, which has
-  /// ended.
+  /// A submitter has started the process only to compare it with the job in the directory.
   bool is_job_check = false;
   bool prints_json = false;
   bool is_quiet = false;  ///< A launcher reports how the job ended, and handles a second Ctrl-C.

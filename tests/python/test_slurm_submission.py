@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import lifeline
 from cluster import Cluster
 from processes import BIN_DIRECTORY, wait_until
 from slurm import RACKS, Slurm, skip_without_slurm
@@ -65,3 +66,30 @@ def test_rejected_submission_raises_with_the_message_of_slurm(slurm, tmp_path):
     caller = slurm.start_process(sys.executable, "-c", SCRIPT, tmp_path / "job", "absent")
     caller.assert_exit_code(1)
     assert "JobError" in caller.read_stderr() and "invalid partition" in caller.read_stderr().lower()
+
+
+def test_queued_job_is_resubmitted_only_with_its_own_search_and_initial_solution(slurm, tmp_path):
+    """A job that Slurm holds has no record yet, so its input files are all that defines it."""
+    script = """
+import sys, lifeline
+class Root(lifeline.BranchAndBound):
+    names = set("abcdef")
+    make_root = make_children = lambda *arguments: ()
+    get_value = get_bound = evaluate_witness = lambda self, state: len(self.names)
+lifeline.submit(Root(), job_dir=sys.argv[1], max_nodes=1, cpus_per_node=1, sbatch_option=["--hold"],
+                poll_interval_s=0.2, initial_solution=sys.argv[2])
+"""
+
+    def submit_search(source, witness, exit_code):
+        caller = slurm.start_process(sys.executable, "-c", source, tmp_path / "job", witness)
+        caller.assert_exit_code(exit_code)
+
+    submit_search(script, "first", 0)
+    wait_until(lambda: slurm.run_command("squeue", "-h").strip(), "the queued job")
+    submit_search(script, "first", 0)
+    submit_search(script, "second", 1)
+    submit_search(script.replace("abcdef", "abc"), "first", 1)
+    slurm.run_command("scontrol", "release", slurm.run_command("squeue", "-h", "-o%i").strip())
+    result = lifeline.Job(tmp_path / "job").wait(60).result
+    assert (result.optimum, result.witness) == (6, "first")
+    wait_until(lambda: not list_job_processes(tmp_path), "the exit of the submitter, which needs Slurm")
