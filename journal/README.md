@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Python binding](python.md)
 - [Changes to imported Python modules](module-state.md)
 - [Comparing a Python search with its caller](caller-comparison.md)
+- [The identity of a Python job](python-job-identity.md)
 
 ## Skeletons and solvers
 

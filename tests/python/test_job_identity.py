@@ -258,6 +258,19 @@ def test_rebuilt_library_needs_accept_build(tmp_path, statements, task_statement
     assert "libenergy.so has changed" in run_python(tmp_path, "script.py")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the caller cannot know the library")
+def test_rebuilt_library_that_only_a_task_finds_is_refused(tmp_path):
+    write_script(tmp_path, "ctypes.CDLL(glob.glob('./*.s?')[0]).get_weight()", "import ctypes, glob")
+    outputs = []
+    for weight in (1, 2):
+        compile_library(tmp_path / "libenergy.so", f"int get_weight() {{ return {weight}; }}")
+        outputs.append(run_python(tmp_path, "script.py"))
+    assert outputs[0] == str(LEAF_COUNT)
+    if outputs[1] == outputs[0]:
+        pytest.fail("the call returns the result of the earlier library")
+    assert "libenergy.so" in outputs[1]
+
+
 @pytest.mark.parametrize("directory_name", ["own", "site-packages"])
 def test_imported_script_without_a_guard_is_refused_by_name(tmp_path, directory_name):
     source = """
