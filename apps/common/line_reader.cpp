@@ -8,6 +8,8 @@
 #include <charconv>
 #include <optional>
 
+#include "lifeline/detail/text_file.hpp"
+
 namespace solvers {
 namespace {
 
@@ -51,25 +53,6 @@ bool has_spreadsheet_error(std::string_view line) {
   return line.starts_with('#') &&
          std::ranges::any_of(std::array{"#N/A", "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"},
                              [line](std::string_view error) { return line.starts_with(error); });
-}
-
-/// Names the cause, in place of an error about the file's first field.
-void reject_binary_encodings(std::string_view text) {
-  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> compression_signatures{
-      {{"\x1F\x8B", "gzip"},
-       {"BZh", "bzip2"},
-       {"\xFD\x37zXZ", "xz"},
-       {"\x28\xB5\x2F\xFD", "zstd"},
-       {"PK\x03\x04", "zip"}}};
-  for (const auto& [signature, name] : compression_signatures) {
-    if (text.starts_with(signature)) {
-      throw_line_error(1, fmt::format("the file is compressed with {}; decompress it first", name));
-    }
-  }
-  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF") ||
-      text.substr(0, 2).find('\0') != std::string_view::npos) {
-    throw_line_error(1, "the file is encoded in UTF-16 or UTF-32; save it as UTF-8");
-  }
 }
 
 }  // namespace
@@ -124,26 +107,12 @@ void throw_line_error(std::size_t line_number, std::string_view message) {
 }
 
 LineReader::LineReader(std::string_view text, std::size_t first_line_number)
-    : remainder_(text), line_number_(first_line_number - 1) {
-  reject_binary_encodings(text);
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (remainder_.starts_with(byte_order_mark)) {
-    remainder_.remove_prefix(byte_order_mark.size());
-  }
-}
-
-std::string_view take_line(std::string_view& text) {
-  const auto is_line_end = [](char character) { return character == '\n' || character == '\r'; };
-  const std::string_view line(text.begin(), std::ranges::find_if(text, is_line_end));
-  text.remove_prefix(line.size());
-  text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
-  return line;
-}
+    : remainder_(lifeline::detail::decode_text_file(text)), line_number_(first_line_number - 1) {}
 
 bool LineReader::read_line() {
   while (!remainder_.empty()) {
     ++line_number_;
-    std::string_view line = take_line(remainder_);
+    std::string_view line = lifeline::detail::take_line(remainder_);
     if (has_spreadsheet_error(line)) {
       throw_error("the line starts with the error value of a spreadsheet");
     }

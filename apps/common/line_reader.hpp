@@ -90,7 +90,4 @@ class LineReader {
 
 [[noreturn]] void throw_line_error(std::size_t line_number, std::string_view message);
 
-/// Removes the first line and its line break from `text`, and returns the line.
-std::string_view take_line(std::string_view& text);
-
 }  // namespace solvers

@@ -8,19 +8,12 @@
 #include "launcher/command_line.hpp"
 #include "launcher/problem_options.hpp"
 #include "launcher/shell_words.hpp"
+#include "lifeline/detail/text_file.hpp"
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
 
 namespace lifeline::detail {
 namespace {
-
-/// Removes the first line of `text`, with its LF, CRLF or CR, and returns it.
-std::string_view take_line(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-  text.remove_prefix(line.size());
-  text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
-  return line;
-}
 
 class InstanceParser {
  public:
@@ -29,9 +22,8 @@ class InstanceParser {
     add_problem_options(command_, arguments_, values_);
   }
 
-  InstanceList parse_file(std::string_view text) {
-    constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-    text.remove_prefix(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
+  InstanceList parse_file(std::string_view contents) {
+    std::string_view text = decode_text_file(contents);
     InstanceList list;
     for (std::size_t line_number = 1; !text.empty(); ++line_number) {
       try {

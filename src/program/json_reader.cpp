@@ -5,6 +5,8 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "lifeline/detail/text_file.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -111,7 +113,7 @@ const JsonValue& JsonValue::get_member(std::string_view key) const {
 
 JsonValue parse_json(std::string_view text) {
   JsonBuilder builder;
-  nlohmann::json::sax_parse(text, &builder);
+  nlohmann::json::sax_parse(decode_text_file(text), &builder);
   return builder.take_root();
 }
 

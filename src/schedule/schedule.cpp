@@ -13,6 +13,9 @@
 #include <string>
 #include <utility>
 
+#include "lifeline/arguments.hpp"
+#include "lifeline/detail/text_file.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -197,13 +200,14 @@ bool Schedule::selects_roles() const {
 }
 
 Schedule parse_schedule(std::string_view text) {
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  std::istringstream lines{
-      std::string(text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0))};
+  try {
+    text = decode_text_file(text);
+  } catch (const InputError& error) {
+    throw ScheduleError(error.what());
+  }
   Schedule schedule;
-  std::string line;
-  for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
-    const std::vector<std::string> words = split_into_lowercase_words(line);
+  for (std::size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::vector<std::string> words = split_into_lowercase_words(std::string(take_line(text)));
     if (words.empty()) {
       continue;
     }

@@ -9,6 +9,7 @@
 #include <array>
 #include <charconv>
 
+#include "lifeline/detail/text_file.hpp"
 #include "os/console.hpp"
 #include "os/file_system.hpp"
 #include "os/files.hpp"
@@ -791,7 +792,7 @@ std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const 
 }
 
 std::string read_token_file(const std::filesystem::path& path) {
-  std::optional<std::string> token = parse_token(read_file(path, max_token_file_size));
+  std::optional<std::string> token = parse_token(decode_text_file(read_file(path, max_token_file_size)));
   if (!token || token->size() < min_token_size) {
     throw std::runtime_error(fmt::format(
         "{} {}, and whoever guesses the token controls the job; write at least {} random characters, as with "

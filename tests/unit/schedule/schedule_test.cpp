@@ -43,6 +43,14 @@ TEST(Schedule, IgnoresCaseCommentsAndLineEndings) {
             expand_text("seed 4\n1500ms leave 2", 8));
 }
 
+TEST(Schedule, CommentEndsAtEachKindOfLineEnd) {
+  for (const std::string end : {"\n", "\r\n", "\r"}) {
+    const std::string text = "seed 4  # note" + end + "1s join 1" + end + end + "2s leave 2" + end;
+    EXPECT_EQ(expand_text(text, 8), expand_text("seed 4\n1s join 1\n2s leave 2", 8));
+    EXPECT_THAT([&] { parse_schedule(text + "x"); }, ThrowsMessage<ScheduleError>(HasSubstr("line 5:")));
+  }
+}
+
 TEST(Schedule, ChurnCycleChangesTheNodeCountByTheStatedPercentages) {
   ScheduleExpander expander(parse_schedule("30s churn every=30s notice=0s repeat=12"), 400);
   std::vector<std::size_t> node_counts;
