@@ -23,8 +23,9 @@ void omit_large_results(IdleSummary& summary) {
 TerminationDetector::TerminationDetector(MemberContext& context, Messenger& messenger,
                                          FailureDetector& detector, Coordinator& coordinator,
                                          Replication& replication, TaskService& tasks,
-                                         SolutionService& solutions, ValueService& values,
-                                         PhaseValues& phase_values, const Application& application)
+                                         SolutionService& solutions, ObjectService& objects,
+                                         ValueService& values, PhaseValues& phase_values,
+                                         const Application& application)
     : context_(context),
       detector_(detector),
       coordinator_(coordinator),
@@ -35,11 +36,13 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
       application_(application),
       wave_(context, messenger, *this),
       idle_reporter_(context, messenger, detector),
-      collector_(context, messenger, detector, replication, values, application) {}
+      collector_(context, messenger, detector, replication, values, application),
+      final_incumbent_(context, replication, objects, application.find_progress_reporter()) {}
 
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
   collector_.on_view();
+  final_incumbent_.resume_proposals();
   idle_reporter_.on_view(position);
   previous_counters_.reset();
   // Most phases end by the reports of idle nodes, and a wave would only load the nodes that work.
@@ -102,7 +105,10 @@ void TerminationDetector::poll_waves() {
     is_deferring_views_ = true;
     coordinator_.defer_views();
   }
-  wave_.start_wave({.collects_results = is_balanced, .asks_only_root = false});
+  wave_.start_wave(
+      {.collects_results = is_balanced,
+       .asks_only_root = false,
+       .is_last = is_balanced && previous_counters_->sent_hash == previous_counters_->received_hash});
 }
 
 /// Each view cancels the wave, so a stream of joins could hide the end of a phase. The end is likely while
@@ -132,6 +138,13 @@ std::optional<IdleSummary> TerminationDetector::summarize_node(const Query& quer
   if (summary) {
     summary->counters.merge(count_forwarded_updates(replication_));
   }
+  if (summary && query.is_last) {
+    std::optional<SharedBytes> incumbent = final_incumbent_.poll_home_record();
+    if (!incumbent) {
+      return std::nullopt;
+    }
+    summary->incumbent = std::move(*incumbent);
+  }
   return summary;
 }
 
@@ -145,6 +158,9 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     std::ranges::move(summary.results, std::back_inserter(total.results));
     total.omits_results |= summary.omits_results;
     total.provisional_read = std::max(total.provisional_read, summary.provisional_read);
+    if (!summary.incumbent.empty()) {
+      total.incumbent = std::move(summary.incumbent);
+    }
   }
   omit_large_results(total);
   // R37: an empty result means that no task has completed, and an accumulator would encode its identity.
@@ -222,7 +238,12 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
 
 std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summary& summary) {
   const PhaseDescriptor& phase = context_.get_view().phase;
-  if (!outcome_ || outcome_phase_index_ != phase.index) {
+  const SharedBytes incumbent = final_incumbent_.select_record(summary.incumbent);
+  if (!outcome_ || outcome_phase_index_ != phase.index || outcome_incumbent_ != incumbent) {
+    const std::optional<SharedBytes> incumbent_part = final_incumbent_.poll_result_part(incumbent);
+    if (!incumbent_part) {
+      return std::nullopt;
+    }
     std::optional<std::vector<SharedBytes>> parts =
         summary.omits_results ? collector_.poll_result_parts() : summary.results;
     const std::optional<Phase> completed_phase =
@@ -230,6 +251,10 @@ std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summar
     if (!parts || !completed_phase) {
       return std::nullopt;
     }
+    if (!incumbent_part->empty()) {
+      parts->push_back(*incumbent_part);
+    }
+    outcome_incumbent_ = incumbent;
     outcome_ = parts->size() == 1 ? application_.start_finishing_phase(*completed_phase, parts->front())
                                   : application_.start_finishing_parts(*completed_phase, std::move(*parts));
     outcome_phase_index_ = phase.index;

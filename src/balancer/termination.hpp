@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "balancer/final_incumbent.hpp"
 #include "balancer/idle_reporter.hpp"
 #include "balancer/result_collector.hpp"
 #include "membership/coordinator.hpp"
@@ -18,6 +19,7 @@ class TerminationDetector {
   struct Query {
     bool collects_results;
     bool asks_only_root;
+    bool is_last = false;  ///< The previous counters have shown that no task remains.
   };
   using Summary = IdleSummary;
   static constexpr MessageType request_type = MessageType::wave_request;
@@ -25,13 +27,14 @@ class TerminationDetector {
 
   TerminationDetector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                       Coordinator& coordinator, Replication& replication, TaskService& tasks,
-                      SolutionService& solutions, ValueService& values, PhaseValues& phase_values,
-                      const Application& application);
+                      SolutionService& solutions, ObjectService& objects, ValueService& values,
+                      PhaseValues& phase_values, const Application& application);
 
   void on_view(const TreePosition& position);
   void poll();
 
   // The policy of the wave.
+  void on_wave_request(const Query& /*query*/) { final_incumbent_.resume_proposals(); }
   std::optional<Summary> summarize_node(const Query& query);
   [[nodiscard]] PendingValue<Summary> combine_summaries(std::vector<Summary> summaries) const;
   void on_wave_complete(const Query& query, Summary summary);
@@ -54,6 +57,7 @@ class TerminationDetector {
   TreeWave<TerminationDetector> wave_;
   IdleReporter idle_reporter_;
   ResultCollector collector_;
+  FinalIncumbent final_incumbent_;
   std::optional<TransferCounters> previous_counters_;
   std::uint64_t phase_index_ = 0;
   Time wave_start_time_{};           ///< Until then, only balanced counters start a wave.
@@ -66,6 +70,7 @@ class TerminationDetector {
   /// Outlives the epoch, because a report may take longer than the time between two views.
   PendingValue<PhaseOutcome> outcome_;
   std::uint64_t outcome_phase_index_ = 0;
+  SharedBytes outcome_incumbent_;
   bool is_complete_ = false;  ///< No further wave can succeed or is needed in this epoch.
 };
 

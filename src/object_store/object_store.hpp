@@ -114,6 +114,10 @@ class ObjectStore {
   [[nodiscard]] std::uint64_t get_capture_bytes() const;
   [[nodiscard]] std::uint64_t get_memory_bytes() const { return size_.memory_bytes + decoded_bytes_; }
 
+  [[nodiscard]] std::optional<StoredObject> find_incumbent() const {
+    return find_object({.address = make_address("incumbent")});
+  }
+
   /// Returns the JSON value of the object `incumbent`, if this store has it and the value is a number.
   std::optional<std::string> read_display_value();
   /// Whether that object has changed since the last read_display_value(). This is not replicated state.

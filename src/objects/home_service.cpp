@@ -29,15 +29,19 @@ bool is_command(const ObjectRequest& request) {
 struct RequestProperties {
   bool needs_trial = false;
   std::uint32_t max_home_index = 0;
+  bool updates_incumbent = false;
 };
 
 /// Returns nothing if `request` is malformed.
 std::optional<RequestProperties> inspect_request(const ObjectRequest& request) {
+  const ObjectAddress incumbent_address = make_address("incumbent");
   RequestProperties properties;
   try {
     visit_operations(request.operations.get_view(), [&](const Operation& operation) {
       properties.needs_trial |=
           needs_trial(operation.opcode) && request.kind == ObjectRequest::Kind::in_session;
+      properties.updates_incumbent |=
+          operation.opcode == Opcode::combine && operation.key.address == incumbent_address;
       if (operation.opcode == Opcode::bind) {
         properties.max_home_index =
             std::max(properties.max_home_index, decode<std::uint32_t>(operation.argument));
@@ -99,7 +103,8 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
                     .trial_id = properties->needs_trial ? ++last_trial_id_ : 0,
                     .stream_hash = stream_hash,
                     .arrival_index = arrival_index,
-                    .max_home_index = properties->max_home_index});
+                    .max_home_index = properties->max_home_index,
+                    .updates_incumbent = properties->updates_incumbent});
 }
 
 // R140: the wait has no bound, so it must leave the queue to tasks.
@@ -135,7 +140,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   if (requester.epoch > view.epoch || (view.has_started_final_snapshot() && !is_exempt)) {
     return false;
   }
-  if (requester.needs_durable_replies() && (are_clients_held_ || log_writer_.is_congested())) {
+  if (requester.needs_durable_replies() && (are_clients_held_ || log_writer_.is_congested() ||
+                                            (is_holding_proposals_ && queued.updates_incumbent))) {
     context_.trace_branch("client_request_held");
     if (const Admission admission = decide_admission(queued); admission != Admission::answer) {
       return admission == Admission::drop;

@@ -46,6 +46,13 @@ class HomeService {
 
   [[nodiscard]] bool has_held_replies() const { return reply_gate_.has_replies(); }
 
+  /// While it is true, the clients' updates of the object `incumbent` wait. See FinalIncumbent.
+  void set_holding_proposals(bool is_holding) {
+    if (std::exchange(is_holding_proposals_, is_holding) && !is_holding) {
+      context_.wake_at(context_.get_time());
+    }
+  }
+
   /// Queues the request for the next poll.
   void on_request(Requester requester, ObjectRequest request);
 
@@ -80,6 +87,7 @@ class HomeService {
     std::uint64_t stream_hash = 0;     ///< Of a client's address and the shard index.
     std::uint64_t arrival_index = 0;   ///< The sort key of `requests_`.
     std::uint32_t max_home_index = 0;  ///< Of the request's `bind` operations.
+    bool updates_incumbent = false;
   };
 
   enum class Admission : std::uint8_t { hold, drop, answer };
@@ -116,6 +124,7 @@ class HomeService {
   ClientLogWriter log_writer_;
   ReplyGate reply_gate_;
   bool are_clients_held_ = false;
+  bool is_holding_proposals_ = false;
   std::vector<QueuedRequest> requests_;
   std::uint64_t last_arrival_index_ = 0;
   /// By `stream_hash`, the `arrival_index` of a dropped request, which the next batch inherits.

@@ -59,6 +59,7 @@ class ObjectService final : private RequestSender {
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }
   [[nodiscard]] const HomeService& get_home() const { return home_; }
+  [[nodiscard]] HomeService& get_home() { return home_; }
 
  private:
   void send_request(const Route& route, const ObjectRequest& request) override;

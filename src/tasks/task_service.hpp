@@ -28,6 +28,7 @@ struct IdleSummary {
   std::vector<SharedBytes> results;
   bool omits_results = false;                   ///< A result is too large for a wave, so `results` is empty.
   std::optional<std::string> provisional_read;  ///< From ObjectStore::describe_provisional_read.
+  SharedBytes incumbent{};                      ///< From FinalIncumbent::poll_home_record.
 };
 
 /// Chunks that the workers have received.

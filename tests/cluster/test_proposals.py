@@ -1,8 +1,11 @@
 """`lifeline propose` gives a witness to a running branch-and-bound."""
 
 import json
+import time
 
 import pytest
+
+from processes import wait_until
 
 PROGRAM = "frontier-search"
 DEPTH = 40
@@ -58,6 +61,41 @@ def test_acknowledged_proposal_survives_the_crash_of_all_nodes(cluster):
     cluster.start_node()
     wait_for_incumbent(cluster, LAST_INDEX - 2)
     cluster.kill_processes()
+
+
+def start_gated_job(cluster, monkeypatch, gate_name, *arguments):
+    """Return the path that opens the gate, once the job waits there. Its best leaf has the index 3."""
+    gate_path = cluster.directory / "gate"
+    monkeypatch.setenv("LAST_CALL_GATE", str(cluster.directory))
+    monkeypatch.setenv(gate_name, str(gate_path))
+    cluster.start_nodes(3, 3, *arguments, worker_count=1)
+    wait_until(gate_path.with_suffix(".reached").exists, "the gate")
+    return gate_path
+
+
+@pytest.mark.parametrize("uses_processes", [False, True])
+@pytest.mark.parametrize("options", [(), ("--best", 2)])
+def test_proposal_during_the_last_call_is_in_the_result(cluster, monkeypatch, options, uses_processes):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", str(int(uses_processes)))
+    gate_path = start_gated_job(cluster, monkeypatch, "LAST_CALL_GATE", *options)
+    wait_for_incumbent(cluster, 3)
+    propose_text(cluster, format_witness(6)).assert_exit_code(0)
+    gate_path.touch()
+    result = cluster.wait_for_result()["result"]
+    assert (result["optimum"], result["witness"]["index"]) == (4, 6)
+    assert [solution["value"] for solution in result.get("solutions", [])] == ([4, 7] if options else [])
+
+
+def test_proposal_that_is_too_late_for_the_result_is_not_acknowledged(cluster, monkeypatch):
+    gate_path = start_gated_job(cluster, monkeypatch, "REPORT_GATE")
+    (path := cluster.directory / "witness.json").write_text(format_witness(6))
+    process = cluster.start_process("lifeline", "propose", "--job-dir", cluster.job_directory, path)
+    deadline = time.monotonic() + 2  # Nothing shows that the job holds the proposal.
+    wait_until(lambda: not process.is_running() or time.monotonic() > deadline, "an acknowledgement")
+    gate_path.touch()
+    # A view, such as that of a late join, lets the job take the proposal after all.
+    outcome = (process.wait_for_exit(), cluster.wait_for_result()["result"]["optimum"])
+    assert outcome in [(0, 4), (1, 4), (1, 7)]
 
 
 def test_invalid_proposals_exit_2_and_harm_no_node(cluster):

@@ -1,8 +1,33 @@
 // A branch-and-bound on a complete binary tree, whose states and witnesses can be large.
+#include <filesystem>
+#include <fstream>
 #include <lifeline/skeletons.hpp>
 #include <thread>
 
 namespace {
+
+/// If the variable `name` holds a path, creates PATH.reached, waits until PATH exists, and returns true.
+bool wait_at_gate(const char* name) {
+  const char* const path = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets a variable.
+  if (path != nullptr) {
+    std::ofstream(std::string(path) + ".reached").close();
+    while (!std::filesystem::exists(path)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+  return path != nullptr;
+}
+
+template <typename Space>
+struct GatedReport : lifeline::BranchAndBound<Space> {
+  using Base = lifeline::BranchAndBound<Space>;
+  using Base::Base;
+
+  [[nodiscard]] auto report(const typename Base::Result& result) const {
+    wait_at_gate("REPORT_GATE");
+    return Base::report(result);
+  }
+};
 
 /// The value of a leaf is its depth plus its distance from the last leaf, so a depth-first search finds the
 /// optimum last. The bound of a state is its depth, so a best-first search is breadth-first. Nothing is
@@ -44,12 +69,15 @@ struct FrontierSearch {
     options.declare_arguments(arguments);
   }
 
-  [[nodiscard]] auto make_search() const { return lifeline::BranchAndBound(*this, options); }
+  [[nodiscard]] auto make_search() const { return GatedReport<FrontierSearch>(*this, options); }
   [[nodiscard]] State make_root() const { return {.padding = std::string(state_size, 'x')}; }
 
   bool make_next_child(State& parent, State& child) const {
     if (parent.depth == depth || parent.child_count == 2) {
       return false;
+    }
+    if (parent.depth == 0 && parent.child_count == 1 && wait_at_gate("LAST_CALL_GATE")) {
+      return false;  // The tree lacks the better half of the leaves.
     }
     std::this_thread::sleep_for(std::chrono::microseconds(task_duration_us));
     child = {(2 * parent.index) + parent.child_count++, parent.depth + 1, 0, parent.padding};
