@@ -10,6 +10,7 @@
 
 #include "clique/dimacs.hpp"
 #include "common/line_reader.hpp"
+#include "lifeline/detail/text_file.hpp"
 
 namespace solvers::clique {
 namespace {
@@ -79,13 +80,22 @@ Graph number_vertices(std::vector<Edge> edges, const LineReader& reader) {
 }
 
 /// Whether the first of `pairs` is `vertex_count edge_count`. Throws if it can be that or an edge.
-bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
+bool has_count_header(const std::vector<Edge>& pairs, const EdgeColumns& columns, std::size_t line_number) {
   const auto [vertex_count, edge_count] = pairs.front();
   Vertex max_label = 0;
   bool has_edge = false;
   for (const auto& [first, second] : std::span(pairs).subspan(1)) {
     max_label = std::max({max_label, first, second});
     has_edge |= first != second;
+  }
+  // As an edge, the line would join the two greatest vertices, of which the second has no other edge.
+  if (columns.column_count == 2 && edge_count > pairs.size() - 1 && edge_count > vertex_count &&
+      max_label <= vertex_count && has_edge) {
+    throw_line_error(
+        line_number,
+        fmt::format("if `{} {}` is `vertex_count edge_count`, the file ends after {} of its edges; "
+                    "if it is an edge, repeat the line",
+                    vertex_count, edge_count, pairs.size() - 1));
   }
   if (edge_count != pairs.size() - 1 || max_label > vertex_count) {
     return false;
@@ -149,8 +159,21 @@ Edge parse_edge(const LineReader& reader, const EdgeColumns& columns) {
           reader.parse_integer(columns.target_index, "vertex", 0, max_label)};
 }
 
+/// Returns the count of a comment such as `# Nodes: 4039 Edges: 88234`, with which the files of SNAP start.
+std::optional<std::int64_t> find_commented_edge_count(std::string_view contents) {
+  for (std::string_view text = lifeline::detail::decode_text_file(contents); text.starts_with('#');) {
+    LineReader comment(lifeline::detail::take_line(text).substr(1));
+    if (comment.read_line() && comment.get_field_count() == 4 && comment.has_keyword(0, "nodes:") &&
+        comment.has_keyword(2, "edges:") && comment.is_number(3)) {
+      return comment.parse_integer(3, "the count after `Edges:`", 0, max_edge_count);
+    }
+  }
+  return std::nullopt;
+}
+
 /// Starts at the first row, which may be `vertex_count edge_count`.
-Graph read_edge_rows(LineReader& reader, const EdgeColumns& columns) {
+Graph read_edge_rows(LineReader& reader, const EdgeColumns& columns,
+                     std::optional<std::int64_t> commented_count) {
   const LineReader first_row = reader;
   const bool may_have_counts = reader.get_field_count() == 2;
   std::vector<Edge> edges{parse_edge(reader, may_have_counts ? EdgeColumns() : columns)};
@@ -160,7 +183,12 @@ Graph read_edge_rows(LineReader& reader, const EdgeColumns& columns) {
     }
     edges.push_back(parse_edge(reader, columns));
   }
-  if (may_have_counts && has_count_header(edges, first_row.get_line_number())) {
+  if (std::ssize(edges) < commented_count) {
+    reader.throw_error(
+        fmt::format("the file ends after {} of the {} edges that its comment `Edges:` declares", edges.size(),
+                    *commented_count));
+  }
+  if (may_have_counts && has_count_header(edges, columns, first_row.get_line_number())) {
     edges.erase(edges.begin());
   } else {
     edges.front() = parse_edge(first_row, columns);
@@ -170,9 +198,11 @@ Graph read_edge_rows(LineReader& reader, const EdgeColumns& columns) {
 
 /// Starts at the first line. The rows cannot show whether a column holds vertices, weights or row numbers, so
 /// only `columns` or the header can declare more than 2 (journal/edge-list-columns.md).
-Graph read_edge_list(LineReader& reader, const std::optional<EdgeColumns>& columns) {
+Graph read_edge_list(std::string_view contents, LineReader& reader,
+                     const std::optional<EdgeColumns>& columns) {
   const bool has_weight_last = is_header(reader, columns.value_or(EdgeColumns())) && skip_header(reader);
-  return read_edge_rows(reader, columns.value_or(EdgeColumns{.column_count = has_weight_last ? 3U : 2U}));
+  return read_edge_rows(reader, columns.value_or(EdgeColumns{.column_count = has_weight_last ? 3U : 2U}),
+                        find_commented_edge_count(contents));
 }
 
 /// Whether the first line is a DIMACS line, or the preamble size of a binary DIMACS file.
@@ -213,7 +243,7 @@ Graph parse_edge_list(std::string_view contents, const EdgeColumns& columns) {
     reader.throw_error("--columns applies only to an edge list, not to DIMACS or MatrixMarket");
   }
   check_header_names(reader, columns);
-  return read_edge_list(reader, columns);
+  return read_edge_list(contents, reader, columns);
 }
 
 Graph parse_graph(std::string_view contents) {
@@ -224,7 +254,7 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
-  return read_edge_list(reader, std::nullopt);
+  return read_edge_list(contents, reader, std::nullopt);
 }
 
 }  // namespace solvers::clique

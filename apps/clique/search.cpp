@@ -136,7 +136,7 @@ Space::Value Space::get_proven_bound(const State& state) const {
 
 std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
   if (std::ranges::adjacent_find(witness, std::greater_equal()) != witness.end()) {
-    return std::nullopt;
+    throw lifeline::InputError("the witness must list its vertices in ascending order, each once");
   }
   const auto is_member = [&](Vertex vertex) {
     return std::ranges::binary_search(witness, graph_->original_vertices[vertex] + 1);

@@ -45,29 +45,29 @@ Energy compute_slack(const ComponentSearch::Result& result) {
 ComponentSpace::ComponentSpace(const Instance& instance, const Options& options)
     : instance_(&instance),
       target_(options.target),
-      has_list_(options.has_list()),
+      seeks_least_witnesses_(options.has_list() || options.is_deterministic),
       components_(find_components(instance)) {
   for (const Component& component : components_) {
-    auto order = has_list_ ? std::nullopt : find_elimination_order(component.instance);
+    auto order = options.has_list() ? std::nullopt : find_elimination_order(component.instance);
     needs_search_.push_back(!order);
-    spaces_.emplace_back(component.instance, std::move(order));
+    spaces_.emplace_back(component.instance, std::move(order), options.is_deterministic);
   }
 }
 
 Solution ComponentSpace::make_base_solution(const std::optional<Solution>& given) const {
   Solution base{0, Spins(instance_->spin_count)};
   for (std::size_t index = 0; index < components_.size(); ++index) {
-    auto [energy, values] = spaces_[index].find_initial_solution();
+    auto [energy, values] = spaces_[index].find_initial_solution(get_first_value(index));
     if (given) {
       const Spins given_values = components_[index].extract_values(given->witness);
       if (const Energy given_energy = components_[index].instance.compute_energy(given_values);
           given_energy < energy) {
         energy = given_energy;
-        values = given_values.front() > 0 ? given_values : flip_spins(given_values);
+        values = given_values.front() == get_first_value(index) ? given_values : flip_spins(given_values);
       }
     }
     base.value += energy;
-    components_[index].assign_values(get_first_value(index) > 0 ? values : flip_spins(values), base.witness);
+    components_[index].assign_values(values, base.witness);
   }
   return base;
 }
@@ -228,6 +228,7 @@ ComponentSearch::Result ComponentSearch::select_reported_solutions(const Round& 
                                                                    const Result& result) const {
   Result selection = result.solutions.empty() ? Result{{round.solutions.begin(), round.solutions.end()}}
                                               : merge_solutions(round, result);
+  selection.omitted_value = result.omitted_value;
   const Energy max_energy = std::min(options_.target.value_or(max_total_strength),
                                      options_.objective_limit.value_or(max_total_strength));
   std::erase_if(selection.solutions, [&](const Solution& solution) { return solution.value > max_energy; });

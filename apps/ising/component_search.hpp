@@ -62,15 +62,14 @@ class ComponentSpace {
   [[nodiscard]] auto get_derived_data() const { return std::tie(spaces_, needs_search_); }
 
  private:
-  /// The value of a component's first spin. A window lists the least witnesses, so -1 precedes 1 where the
-  /// choice is free.
+  /// The value of a component's first spin. -1 precedes 1 where the choice is free.
   [[nodiscard]] std::int8_t get_first_value(std::size_t component_index) const {
-    return has_list_ && component_index > 0 ? -1 : 1;
+    return seeks_least_witnesses_ && component_index > 0 ? -1 : 1;
   }
 
   const Instance* instance_;
   std::optional<Energy> target_;
-  bool has_list_;
+  bool seeks_least_witnesses_;
   std::vector<Component> components_;
   std::vector<Space> spaces_;  ///< They point into the elements of `components_`.
   std::vector<bool> needs_search_;

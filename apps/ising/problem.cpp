@@ -75,7 +75,7 @@ std::variant<Search, ComponentSearch> Problem::make_search() const {
     search_options.gap = 0;
     search_options.absolute_gap = 0;
   }
-  return Search(Space(instance, elimination_order), search_options, convention);
+  return Search(Space(instance, elimination_order, options.is_deterministic), search_options, convention);
 }
 
 void Problem::encode(lifeline::Encoder& encoder) const {

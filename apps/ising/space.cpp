@@ -7,8 +7,11 @@
 
 namespace solvers::ising {
 
-Space::Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order)
-    : instance_(&instance), elimination_order_(std::move(elimination_order)) {
+Space::Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order,
+             bool is_deterministic)
+    : instance_(&instance),
+      elimination_order_(std::move(elimination_order)),
+      is_deterministic_(is_deterministic) {
   for (const Coupling& coupling : instance.couplings) {
     total_strength_ += std::abs(coupling.strength);
   }
@@ -127,7 +130,11 @@ Space::Value Space::get_proven_bound(const State& state) const {
 }
 
 std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
-  const bool is_state = witness.size() == instance_->spin_count && (witness.empty() || witness[0] == 1) &&
+  if (!witness.empty() && witness[0] == -1) {
+    throw lifeline::InputError(
+        "the first spin of the witness must be 1; flip all spins, which keeps the energy");
+  }
+  const bool is_state = witness.size() == instance_->spin_count &&
                         std::ranges::all_of(witness, [](std::int8_t spin) { return std::abs(spin) == 1; });
   return is_state ? std::optional(instance_->compute_energy(witness)) : std::nullopt;
 }
@@ -136,10 +143,16 @@ std::optional<Space::Value> Space::get_value(const State& state) const {
   return state.vectors.size() == 1 ? std::optional(instance_->compute_energy(state.spins)) : std::nullopt;
 }
 
-lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() const {
-  Spins spins = elimination_order_ ? eliminate_spins(*instance_, *elimination_order_)
-                                   : find_low_energy_state(matrix_, instance_->spin_count);
-  if (!spins.empty() && spins[0] < 0) {
+lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution(std::int8_t first_value) const {
+  Spins spins;
+  if (!elimination_order_) {
+    spins = find_low_energy_state(matrix_, instance_->spin_count);
+  } else if (is_deterministic_) {
+    spins = find_least_ground_state(*instance_, *elimination_order_, first_value);
+  } else {
+    spins = eliminate_spins(*instance_, *elimination_order_);
+  }
+  if (!spins.empty() && spins[0] != first_value) {
     std::ranges::transform(spins, spins.begin(), std::negate());
   }
   return {instance_->compute_energy(spins), spins};

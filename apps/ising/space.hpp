@@ -27,8 +27,9 @@ class Space {
   };
 
   /// `instance` must outlive the space. With an `elimination_order`, the initial solution is a ground state
-  /// and the tree has only a root.
-  Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order);
+  /// and the tree has only a root. If `is_deterministic`, it is the least ground state.
+  Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order,
+        bool is_deterministic = false);
 
   [[nodiscard]] const Instance& get_instance() const { return *instance_; }
 
@@ -39,7 +40,7 @@ class Space {
   [[nodiscard]] std::optional<Value> evaluate_witness(const Witness& witness) const;
   [[nodiscard]] std::optional<Value> get_value(const State& state) const;
   [[nodiscard]] static const Witness& get_witness(const State& state) { return state.spins; }
-  [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
+  [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution(std::int8_t first_value = 1) const;
 
   [[nodiscard]] ReportedEnergy get_display_value(Energy energy) const {
     return instance_->get_reported_energy(energy);
@@ -64,6 +65,7 @@ class Space {
 
   const Instance* instance_;
   std::optional<std::vector<SpinIndex>> elimination_order_;
+  bool is_deterministic_;
   std::vector<Energy> matrix_;
   Energy total_strength_ = 0;  ///< The sum of the couplings' absolute values.
   Energy energy_step_ = 0;     ///< Every energy differs from `total_strength_` by a multiple of this.

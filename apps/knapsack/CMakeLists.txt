@@ -1,4 +1,4 @@
-add_library(solvers_knapsack STATIC instance.cpp relaxation.cpp core_table.cpp search.cpp)
+add_library(solvers_knapsack STATIC instance.cpp relaxation.cpp core_table.cpp least_witness.cpp search.cpp)
 target_link_libraries(solvers_knapsack PUBLIC solvers_common)
 lifeline_set_warnings(solvers_knapsack)
 

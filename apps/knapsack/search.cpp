@@ -1,5 +1,7 @@
 #include "knapsack/search.hpp"
 
+#include "knapsack/least_witness.hpp"
+
 namespace solvers::knapsack {
 
 Space::Tables::Tables(const Space& space)
@@ -79,7 +81,7 @@ Space::Value Space::get_proven_bound(const State& state) const {
 
 std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
   if (std::ranges::adjacent_find(witness, std::greater_equal()) != witness.end()) {
-    return std::nullopt;
+    throw InputError("the witness must list its items in ascending order, each once");
   }
   Item total;
   for (const ItemIndex index : witness) {
@@ -102,6 +104,15 @@ Space::Witness Space::get_witness(const State& state) const {
   std::vector<BundleIndex> flips = tables.core.get_flips(*tables.core.find_entry(state.change.weight));
   flips.insert(flips.end(), state.flips.begin(), state.flips.end());
   return tables.relaxation.get_packed_items(flips);
+}
+
+Search::Report Search::report(Result result) const {
+  const auto& [space, options] = tie_parts();
+  if (options.is_deterministic && !options.has_list() && !result.solutions.empty()) {
+    const auto& [profit, witness] = *result.solutions.begin();
+    result.solutions = {{profit, find_least_witness(space.get_instance(), witness)}};
+  }
+  return BranchAndBound::report(result);
 }
 
 void Problem::declare_arguments(lifeline::Arguments& arguments) {

@@ -28,6 +28,8 @@ class Space {
   Space(const Instance& instance, bool lists_all_solutions, std::size_t max_entry_count = 1U << 21U)
       : instance_(&instance), lists_all_solutions_(lists_all_solutions), max_entry_count_(max_entry_count) {}
 
+  [[nodiscard]] const Instance& get_instance() const { return *instance_; }
+
   [[nodiscard]] static State make_root() { return {}; }
   bool make_next_child(State& parent, State& child, Value threshold) const;
   [[nodiscard]] Value get_bound(const State& /*state*/) const { return get_tables().upper_bound; }
@@ -71,15 +73,20 @@ class Space {
   std::unique_ptr<LazyTables> lazy_tables_ = std::make_unique<LazyTables>();
 };
 
+class Search : public lifeline::BranchAndBound<Space> {
+ public:
+  using BranchAndBound::BranchAndBound;
+
+  [[nodiscard]] Report report(Result result) const;
+};
+
 struct Problem {
   Instance instance;
   lifeline::BranchAndBoundOptions<Space::Value> options;
 
   void declare_arguments(lifeline::Arguments& arguments);
   [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
-  [[nodiscard]] auto make_search() const {
-    return lifeline::BranchAndBound(Space(instance, options.has_list()), options);
-  }
+  [[nodiscard]] Search make_search() const { return Search(Space(instance, options.has_list()), options); }
 };
 
 }  // namespace solvers::knapsack

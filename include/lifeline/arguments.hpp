@@ -110,8 +110,12 @@ class Arguments {
   void add_file(std::string name, std::string help,
                 std::function<void(std::string_view contents, std::string_view path)> parse_file);
 
-  /// For the library: marks the arguments from `first_index` on as its own.
-  void mark_library_options(std::size_t first_index);
+  /// For the library: marks the arguments from `first_index` on as its own. `has_values`: one of their
+  /// targets differs from its default.
+  void mark_library_options(std::size_t first_index, bool has_values = false);
+
+  /// For the library: whether any call of mark_library_options() had `has_values`.
+  [[nodiscard]] bool has_library_values() const { return has_library_values_; }
 
   /// For the library: drops each option of its own whose name the program uses for another.
   void remove_overridden_options();
@@ -135,6 +139,7 @@ class Arguments {
 
   std::vector<detail::ArgumentDescription> descriptions_;
   std::vector<Parser> parsers_;
+  bool has_library_values_ = false;
 };
 
 }  // namespace lifeline

@@ -14,6 +14,10 @@ constexpr Duration final_report_timeout = 250ms;
 constexpr int reports_per_age = 20;
 /// Keeps the results that a node sends below 250 kB/s.
 constexpr Duration interval_per_result_byte = 4us;
+/// A longer list of solutions is abridged. The last report of a run is all that its user gets.
+constexpr std::size_t max_report_size = std::size_t{4} << 20U;
+constexpr std::size_t max_final_report_size = std::size_t{64} << 20U;
+constexpr Duration large_final_report_timeout = 5s;
 
 /// Runs user code. Its exception is ignored here, since the end of the phase runs the same code and reports
 /// it.
@@ -77,13 +81,15 @@ void BoundTracker::on_view(const TreePosition& position, bool is_initiator) {
   const View& view = context_.get_view();
   if (std::exchange(snapshot_, view.recovery.started_snapshot) != view.recovery.started_snapshot) {
     snapshot_epoch_ = view.epoch;
-    final_report_deadline_ = never;
+    final_report_start_time_ = never;
   }
 }
 
 bool BoundTracker::poll_final_report() {
-  final_report_deadline_ = std::min(final_report_deadline_, context_.get_time() + final_report_timeout);
-  return !reporter_ || reported_epoch_ >= snapshot_epoch_ || context_.is_due(final_report_deadline_);
+  final_report_start_time_ = std::min(final_report_start_time_, context_.get_time());
+  const Duration timeout = result_size_ > piece_bytes ? large_final_report_timeout : final_report_timeout;
+  return !reporter_ || reported_epoch_ >= snapshot_epoch_ ||
+         context_.is_due(final_report_start_time_ + timeout);
 }
 
 void BoundTracker::poll() {
@@ -93,7 +99,10 @@ void BoundTracker::poll() {
   strand_.run_completions();
   if (is_initiator_ && !wave_.is_running() && strand_.has_finished(strand_.get_last_ticket()) &&
       context_.is_due(last_wave_time_ + get_interval())) {
-    wave_.start_wave({.is_second_wave = false, .reported_epoch = reported_epoch_, .stored_result = {}});
+    wave_.start_wave({.is_second_wave = false,
+                      .reported_epoch = reported_epoch_,
+                      .stored_result = {},
+                      .result_size = result_size_});
   }
   wave_.poll();
 }
@@ -115,6 +124,7 @@ std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& q
     context_.wake_at(context_.get_time());
   }
   if (!query.is_second_wave) {
+    result_size_ = query.result_size;
     read_summary_.reset();
     Summary summary;
     for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
@@ -175,9 +185,11 @@ PendingValue<BoundTracker::Summary> BoundTracker::combine_summaries(std::vector<
   }
   // The record has the best solution up to a checkpoint interval earlier than a result.
   strand_.post_operation([total, reporter = reporter_,
+                          max_size =
+                              context_.get_view().is_stopping() ? max_final_report_size : max_report_size,
                           incumbent = gateway_.find_record(make_address("incumbent"))] {
     Bytes result;
-    if (!try_user_code([&] { result = reporter->abridge_results(total->results, incumbent, piece_bytes); })) {
+    if (!try_user_code([&] { result = reporter->abridge_results(total->results, incumbent, max_size); })) {
       *total = {};
     } else {
       total->results = {SharedBytes(std::move(result))};

@@ -18,8 +18,9 @@ class BoundTracker {
  public:
   struct Query {
     bool is_second_wave;
-    Epoch reported_epoch;       ///< That of the initiator's latest report.
-    SharedBytes stored_result;  ///< See set_stored_result().
+    Epoch reported_epoch;           ///< That of the initiator's latest report.
+    SharedBytes stored_result;      ///< See set_stored_result().
+    std::uint64_t result_size = 0;  ///< In the initiator's latest second wave.
   };
 
   struct Summary {
@@ -79,7 +80,7 @@ class BoundTracker {
   SnapshotId snapshot_ = 0;      ///< The latest that has started.
   Epoch snapshot_epoch_ = 0;
   Epoch reported_epoch_ = 0;
-  Time final_report_deadline_ = never;
+  Time final_report_start_time_ = never;
   std::uint64_t report_count_ = 0;
   std::optional<ProgressReport> report_;
 };

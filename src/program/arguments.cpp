@@ -80,7 +80,8 @@ void Arguments::add_file(std::string name, std::string help,
   add_parser(std::move(name), std::move(help), std::move(parse_path));
 }
 
-void Arguments::mark_library_options(std::size_t first_index) {
+void Arguments::mark_library_options(std::size_t first_index, bool has_values) {
+  has_library_values_ |= has_values;
   for (std::size_t index = first_index; index < descriptions_.size(); ++index) {
     descriptions_[index].is_library_option = true;
   }

@@ -29,6 +29,7 @@ void visit_outer_fields(auto& progress, const auto& visit) {
   visit("proven_bound", progress.proven_bound);
   visit("gap", progress.gap);
   visit("solutions", progress.solutions);
+  visit("is_truncated", progress.is_truncated);
   visit("instances", progress.instances);
   visit("ended_instances", progress.ended_instances);
 }

@@ -245,6 +245,27 @@ std::string format_result_fields(std::string_view document_text) {
   return text;
 }
 
+namespace {
+
+/// A job with `--instances` finishes even if they fail. Its result starts with the counts, and may be large.
+void announce_failed_instances(std::string_view document_text) {
+  const std::size_t start = document_text.find(R"("result":{"instance_count":)");
+  const std::size_t end = document_text.find(R"(,"instances":[)", start);
+  if (end == std::string_view::npos) {
+    return;
+  }
+  const std::string counts =
+      std::string(document_text.substr(start, end - start)).substr(result_name.size() + 1) + '}';
+  if (const auto members = split_json_object(counts); members && members->size() == 2 &&
+                                                      members->back().name == R"("failed_count")" &&
+                                                      members->back().value != "0") {
+    print_diagnostic(fmt::format("{} of the {} instances failed; their lines have the errors",
+                                 members->back().value, members->front().value));
+  }
+}
+
+}  // namespace
+
 ExitCode report_result(const ResultDocument& document, bool is_json) {
   if (is_json) {
     print_output(document.text);
@@ -254,6 +275,8 @@ ExitCode report_result(const ResultDocument& document, bool is_json) {
   if (document.state != RunState::finished) {
     print_diagnostic(fmt::format(
         "the job {}: {}", document.state == RunState::failed ? "failed" : "was cancelled", document.error));
+  } else {
+    announce_failed_instances(document.text);
   }
   return document.get_exit_code();
 }

@@ -168,6 +168,13 @@ ENUMERATION(std::optional<int> get_solution(const State&) const; void visit(cons
 CONSTRUCTED(Enumeration, std::optional<int> get_solution(const State&);) // error: `get_solution` must
 CONSTRUCTED(Enumeration, int get_solution(const State&) const;)         // error: `get_solution` must
 ENUMERATION(void visit(const State&, Result) const;)       // error: `void visit(const State&, Result&) const`
+ENUMERATION(void visit(const State&, auto) const;)         // error: `void visit(const State&, Result&) const`
+ENUMERATION(void visit(const State&, auto&&) const; bool make_next_child(auto&&, auto&) const;)
+ENUMERATION(bool make_next_child(auto, auto&) const;)      // error: must take both the parent and the child as `State&`
+OPTIMIZATION(bool make_next_child(State&, auto, Value) const;) // error: must take both the parent and the child as `State&`
+MOVES(bool make_next_move(const State&, auto, Move&) const;) // error: `make_next_move` must take `Cursor&`
+MOVES(void apply_move(auto, Move) const;)                  // error: `make_next_move` must take `Cursor&`
+MOVES(bool make_next_move(const State&, auto&&, auto&) const; void undo_move(auto&&, auto) const;)
 ENUMERATION(int visit(const State&, Result&) const;)       // error: `void visit(const State&, Result&) const`
 ENUMERATION(int get_key(State&) const;)                    // error: `get_key` must
 ENUMERATION(Counter make_worker() const; void visit(const State&, Result&, Counter&) const;)
@@ -192,6 +199,7 @@ FOLD(INITIAL_VALUE Counter get_operation(const State&);)   // error: `get_operat
 FOLD(INITIAL_VALUE int get_key(const State&) const; int get_cost(const State&) const;) // error: a Fold cannot have `get_cost`
 FOLD_OPERATION(void combine(Value&, const Value&) const; Value finish(Value) const;)
 FOLD_OPERATION(void combine(Value, Value) const;)          // error: `void combine(Value& total, Value value) const`
+FOLD_OPERATION(void combine(auto, auto) const;)            // error: `void combine(Value& total, Value value) const`
 FOLD_OPERATION(Value combine(Value&, Value) const;)        // error: `void combine(Value& total, Value value) const`
 FOLD_OPERATION(void combine(Value&, Value) const; Value finish(Value);) // error: `finish` must
 FOLD_OPERATION(void combine(Value&, Value) const; void finish(Value&) const;) // error: `finish` must

@@ -86,9 +86,8 @@ class ProgressReporter {
  public:
   virtual ~ProgressReporter() = default;
 
-  /// Combines partial results and the state of the record `incumbent`, each of which may be empty. Drops all
-  /// solutions but the best as far as they exceed `max_size` bytes. Of a best one above 4 MiB, only the value
-  /// remains.
+  /// Combines partial results and the state of the record `incumbent`, each of which may be empty. Drops the
+  /// worst solutions as far as they exceed `max_size` bytes, and keeps the best value among those.
   [[nodiscard]] virtual Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
                                               std::size_t max_size) const = 0;
 

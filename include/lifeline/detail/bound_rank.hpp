@@ -21,6 +21,7 @@ struct SearchProgress {
   std::string proven_bound{};
   std::string gap{};
   std::string solutions{};
+  std::string is_truncated{};     ///< `true` if `solutions` lacks some that the job has found.
   std::string instances{};        ///< With `--instances`: their counts, and the progress of the running ones.
   std::string ended_instances{};  ///< An array of the lines that `instances.jsonl` may still lack.
 

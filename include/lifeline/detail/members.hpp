@@ -22,6 +22,18 @@ struct AnyArgument {
   operator T&() const;  // NOLINT(*-explicit-*)
 };
 
+/// Binds to `auto&&`, but not to a parameter `auto`.
+template <Derivable T>
+struct Uncopyable : T {  // NOLINT(*-virtual-class-destructor, *-special-member-functions)
+  Uncopyable(const Uncopyable&) = delete;
+};
+
+/// Its member binds to a parameter `auto`, but to no mutable reference.
+template <std::integral T>
+struct BitField {
+  T value : 1;
+};
+
 /// A class of the library whose optional members exist by name, and are disabled by their constraints.
 template <typename T>
 concept LibraryAdapter = requires { typename T::LifelineAdapter; };
@@ -56,6 +68,19 @@ concept NoCopyOf = !std::same_as<std::remove_cv_t<Returned>, Target>;
       };                                                                                              \
     }                                                                                                 \
   }()
+
+#define LIFELINE_UNPACK(...) __VA_ARGS__
+
+/// True if `function` has a parameter `auto`, and so changes only a copy, between the arguments in the
+/// parenthesized lists `before` and `after`. `Type` must be an integer or a class that is not final.
+#define LIFELINE_COPIES_ARGUMENT(Type, function, before, after)                                      \
+  (requires(::lifeline::detail::BitField<Type>& probe) {                                             \
+     function(LIFELINE_UNPACK before probe.value LIFELINE_UNPACK after); } ||                        \
+   requires(Type& probe) {                                                                           \
+     requires ::lifeline::detail::Derivable<Type>;                                                   \
+     function(LIFELINE_UNPACK before std::move(probe) LIFELINE_UNPACK after);                        \
+     requires !requires(::lifeline::detail::Uncopyable<Type>& other) {                               \
+       function(LIFELINE_UNPACK before other LIFELINE_UNPACK after); }; })
 
 /// True if `Type` has `static constexpr bool name`.
 #define LIFELINE_IS_FLAG(Type, name)                                \

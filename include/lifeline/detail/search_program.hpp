@@ -47,7 +47,6 @@ inline std::size_t count_part_bytes(ResultParts parts) {
 template <typename Search, typename Result = typename Search::Result>
 Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& results, BytesView incumbent,
                         std::size_t max_size) {
-  constexpr std::size_t max_reported_witness_size = std::size_t{4} << 20U;
   SearchAccumulator<Result> accumulator;
   accumulator.merge(encode(ResultKind::search, search.convert_incumbent(incumbent)));
   for (const SharedBytes& result : results) {
@@ -56,7 +55,7 @@ Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& re
   Bytes encoding = accumulator.encode_result();
   while (encoding.size() > max_size) {
     auto [kind, result] = decode<std::pair<ResultKind, Result>>(encoding);
-    if (result.solutions.size() <= 1 && encoding.size() <= max_reported_witness_size) {
+    if (result.solutions.empty()) {
       break;
     }
     result.abridge_solutions();
@@ -529,11 +528,36 @@ class SearchProgram final : public Program,
         call_make_search();
       };
       call_with_static_check(construct, declaration, role_);
+      reject_ignored_options();
       search_fingerprint_ = compute_search_fingerprint(*problem_);
     } else {
       search_fingerprint_ = compute_search_fingerprint(std::get<0>(searches_.emplace(std::move(problem))));
     }
     has_searches_.store(true, std::memory_order_release);
+  }
+
+  /// Throws InputError if the problem has BranchAndBoundOptions that are set, and its skeleton has none.
+  void reject_ignored_options() const {
+    std::visit(
+        [this](const auto& search) {
+          if constexpr (requires { search.has_options(); }) {
+            if (!search.has_options() && has_library_values()) {
+              throw InputError(
+                  "options such as --best would have no effect, because `make_search` does not pass the "
+                  "BranchAndBoundOptions to the skeleton; return `lifeline::BranchAndBound(space, options)`");
+            }
+          }
+        },
+        *searches_);
+  }
+
+  [[nodiscard]] bool has_library_values() const {
+    if (std::ranges::none_of(describe_arguments(), &ArgumentDescription::is_library_option)) {
+      return false;
+    }
+    auto problem = decode<Problem>(encoded_problem_.value().get_view());
+    std::string solution_path;
+    return declare_arguments(problem, solution_path).has_library_values();
   }
 
   /// Not inlined, so that its temporaries are in the part of the stack that zero_stack() has cleared.

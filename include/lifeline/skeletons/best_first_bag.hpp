@@ -42,6 +42,9 @@ class BestFirstBag final : public SearchBag<Search> {
       queue_stack();
     }
     if (bag_.size() == 0) {
+      if (drop_excluded_queue(condition)) {
+        return 0;
+      }
       Item item = queue_.pop_item();
       if (const std::optional<std::uint64_t> task_count = probe_item(item, condition)) {
         return *task_count;
@@ -160,6 +163,25 @@ class BestFirstBag final : public SearchBag<Search> {
   void queue_stack() {
     bag_.take_entries([this](Entry&& entry) { queue_.push_item(bound_state_.bag_bound, std::move(entry)); });
     is_stack_lent_ = false;
+  }
+
+  /// Returns true after it has emptied a queue whose best item is pruned. A state with moves would otherwise
+  /// be reached first.
+  bool drop_excluded_queue(const YieldCondition& condition) {
+    bool is_excluded = false;
+    if constexpr (AppliesMoves<Space>) {
+      bound_state_.bag_bound = queue_.get_bound();
+      this->run_batch(condition, [&](const Search& search, auto& context) {
+        auto visitor = search.make_visitor(context, bag_.get_summary());
+        visitor.update_threshold();
+        is_excluded = visitor.excludes_bag();
+        return std::uint64_t{0};
+      });
+    }
+    if (is_excluded) {
+      queue_ = {};
+    }
+    return is_excluded;
   }
 
   void start_item(Item item) {

@@ -26,8 +26,9 @@ namespace lifeline {
 /// - `find_initial_solution()` is optional, runs in the first task, and returns a Solution or a std::optional
 ///   of one. A value beyond the root's bound, or beyond that of `evaluate_witness`, fails the job.
 /// - `get_display_value(value)` is optional, and converts a value for the result and for progress reports.
-/// - `get_proven_bound(state)` is optional. It is like `get_bound`, but only for reports and the best-first
-///   order, and may be slow. With keys, or with moves in depth-first order, it is called only on the root.
+/// - `get_proven_bound(state)` is optional. It is like `get_bound`, but only for reports, gaps and the
+///   best-first order, and may be slow. With keys, or with moves in depth-first order, it is called only on
+///   the root.
 /// - `evaluate_witness(witness)` is optional, and returns the witness's value, or nothing if it is infeasible
 ///   or not in the form of `get_witness`. For `lifeline propose` it runs in a child process.
 template <typename Space>
@@ -125,6 +126,7 @@ class BranchAndBound {
         !detail::HasOptionsField<Space>,
         "lifeline: pass the field `options` to the skeleton, as in `BranchAndBound(*this, options)`; "
         "otherwise options such as --best have no effect");
+    has_options_ = false;
   }
 
   /// Throws InputError for invalid `options`.
@@ -166,6 +168,9 @@ class BranchAndBound {
   /// Returns the argument of the constructor.
   [[nodiscard]] const Space& get_space() const { return space_; }
 
+  /// For the runtime: whether the constructor has received options.
+  [[nodiscard]] bool has_options() const { return has_options_; }
+
   /// Whether `Options::order` is best-first.
   [[nodiscard]] bool is_best_first() const { return options_.order == SearchOrder::best_first; }
 
@@ -178,10 +183,12 @@ class BranchAndBound {
   /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
-  /// Returns the value that the job prints, whose fields depend on the options.
+  /// Returns the value that the job prints, whose fields depend on the options. Throws std::logic_error if
+  /// the best solution refutes the root's bound.
   [[nodiscard]] Report report(const Result& result) const {
     OptimumReport<Output, Witness> best;
-    if (!result.solutions.empty()) {
+    if (!result.solutions.empty() && meets_objective_limit(result, result.solutions.begin()->value)) {
+      verify_root_bound(*result.solutions.begin(), result.root_bound);
       best.optimum = get_display_value(result.solutions.begin()->value);
       best.witness = result.solutions.begin()->witness;
     }
@@ -241,7 +248,7 @@ class BranchAndBound {
 
   /// For the runtime: returns the solution in the encoded record `incumbent`, if there is one.
   [[nodiscard]] Result convert_incumbent(detail::BytesView incumbent) const {
-    Result result{{}, options_.get_list_capacity()};
+    Result result = make_empty_result();
     if (const auto record = incumbent.empty() ? Incumbent() : detail::decode<Incumbent>(incumbent);
         record.value) {
       result.add_solution({*record.value, record.witness.witness});
@@ -267,7 +274,8 @@ class BranchAndBound {
     if (has_bound) {
       progress.proven_bound = detail::format_json(get_display_value(Objective::get_value(bound)));
     }
-    if (const std::optional<Value> value = result.find_best_value()) {
+    if (const std::optional<Value> value = result.find_best_value();
+        value && meets_objective_limit(result, *value)) {
       progress.value = detail::format_json(get_display_value(*value));
       progress.gap =
           has_bound ? detail::format_json(detail::compute_gap(*value, Objective::get_value(bound))) : "";
@@ -276,7 +284,9 @@ class BranchAndBound {
       }
     }
     if (options_.has_list()) {
-      progress.solutions = detail::format_json_if_printable(report_list(result, {}).solutions);
+      const WindowReport<Output, Witness> list = report_list(result, {});
+      progress.solutions = detail::format_json_if_printable(list.solutions);
+      progress.is_truncated = list.is_truncated ? "true" : "";
     }
     return progress;
   }
@@ -299,6 +309,39 @@ class BranchAndBound {
     return detail::get_display_value(space_, value);
   }
 
+  [[nodiscard]] Result make_empty_result() const {
+    return {.solutions = {}, .capacity = options_.get_list_capacity(), .rounding = {options_.tolerance}};
+  }
+
+  /// Whether `value` is within `distance` of `origin`, or better. The search has pruned by a tolerance that
+  /// is at least as great as this one, for which it needs no scale.
+  [[nodiscard]] bool is_within_distance(const Result& result, Value value, Value origin,
+                                        Value distance) const {
+    const detail::RoundingModel<Value> model{options_.tolerance, result.rounding.scale};
+    const Value start = Objective::get_window_end(origin, model.estimate_error(value, origin));
+    return !Objective::is_better(Objective::get_window_end(start, distance), value);
+  }
+
+  [[nodiscard]] bool meets_objective_limit(const Result& result, Value value) const {
+    return !options_.objective_limit || is_within_distance(result, value, *options_.objective_limit, 0);
+  }
+
+  [[nodiscard]] bool belongs_in_list(const Result& result, Value value) const {
+    return meets_objective_limit(result, value) &&
+           (!options_.window ||
+            is_within_distance(result, value, *result.find_best_value(), *options_.window));
+  }
+
+  static void verify_root_bound(const Solution<Value, Witness>& best, detail::BoundRank root_bound) {
+    if (const Value bound = Objective::get_value(root_bound); Objective::is_beyond_bound(best.value, bound)) {
+      throw std::logic_error(
+          "the root has the bound " + detail::format_decimal(bound) +
+          ", but a solution has the better value " + detail::format_decimal(best.value) +
+          ", so the search may have pruned the optimum. `get_bound` and `get_proven_bound` "
+          "must be at least as good as every solution below a state");
+    }
+  }
+
   void parse_given_solution() {
     if constexpr (detail::EvaluatesWitnesses<SkeletonSpace>) {
       try {
@@ -314,7 +357,7 @@ class BranchAndBound {
   [[nodiscard]] GapReport<Output, Witness> report_gap(const Result& result,
                                                       const OptimumReport<Output, Witness>& best) const {
     GapReport<Output, Witness> report{{}, best.optimum, best.witness, {}, {}, best.is_found};
-    if (!result.solutions.empty()) {
+    if (best.optimum) {
       const Value value = result.solutions.begin()->value;
       const Value bound = Objective::get_value(result.get_proven_bound({detail::BoundRank::infeasible}));
       report.optimum.value = value == bound ? best.optimum : std::nullopt;
@@ -327,9 +370,11 @@ class BranchAndBound {
   [[nodiscard]] WindowReport<Output, Witness> report_list(const Result& result,
                                                           const OptimumReport<Output, Witness>& best) const {
     WindowReport<Output, Witness> report{best.optimum, best.witness, {}, false, best.is_found};
+    // The solutions after an omitted one come from other nodes, and would follow a hole.
+    const std::optional<Value>& omitted_value = result.omitted_value.value;
     for (const auto& solution : result.solutions) {
-      const Value best_value = result.solutions.begin()->value;
-      if (Objective::is_better(*get_pruning_rule().get_threshold(best_value, {}), solution.value)) {
+      if (!belongs_in_list(result, solution.value) ||
+          (omitted_value && Objective::is_better(*omitted_value, solution.value))) {
         break;
       }
       if (options_.window && report.solutions.size() == options_.max_solution_count) {
@@ -338,6 +383,8 @@ class BranchAndBound {
       }
       report.solutions.push_back({get_display_value(solution.value), solution.witness});
     }
+    report.is_truncated |= omitted_value && belongs_in_list(result, *omitted_value) &&
+                           report.solutions.size() < options_.get_list_capacity();
     return report;
   }
 
@@ -364,6 +411,7 @@ class BranchAndBound {
 
   SkeletonSpace space_;
   Options options_;
+  bool has_options_ = true;
   std::optional<Solution<Value, Witness>> given_solution_;
   GlobalRef<Incumbent> incumbent_{"incumbent"};
 };

@@ -47,7 +47,8 @@ consteval bool check_fold_operation() {
   LIFELINE_REQUIRE("the result of `get_operation` needs `void combine(Value& total, Value value) const`",
       requires(const Operation& operation, Value& total) {
         { operation.combine(total, std::move(total)) } -> std::same_as<void>;
-        requires !requires { operation.combine({}, std::move(total)); }; })
+        requires !requires { operation.combine({}, std::move(total)); };
+        requires !LIFELINE_COPIES_ARGUMENT(Value, operation.combine, (), (, std::move(total))); })
   LIFELINE_REQUIRE_OPTIONAL(Operation, finish, "Value finish(Value total) const",
       requires(const Operation& operation, Value total) { { operation.finish(std::move(total)) } -> std::same_as<Value>; })
   return true;

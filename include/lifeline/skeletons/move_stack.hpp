@@ -125,6 +125,8 @@ class MoveStack {
     }
   }
 
+  [[nodiscard]] Summary& get_summary() { return frames_.get_summary(); }
+
   [[nodiscard]] MoveStack make_empty_share() const {
     MoveStack share;
     share.frames_ = frames_.make_empty_share();

@@ -58,10 +58,13 @@ struct Objective {
   /// Returns the distance from `value` within which another value may differ only by rounding.
   static Value get_default_tolerance(Value value) { return scale_error(value, 1e-5, 1e-12); }
 
-  /// Whether a solution with `value` refutes `bound`. The margin allows for a bound from an iterative method.
+  /// Returns the error that a bound from an iterative method may have.
+  static Value get_bound_margin(Value value) { return scale_error(value, 1e-4, 1e-6); }
+
+  /// Whether a solution with `value` refutes `bound`.
   static bool is_beyond_bound(Value value, Value bound) {
     return !is_nan(value) && !is_nan(bound) &&
-           is_better(get_window_end(value, scale_error(value, 1e-4, 1e-6)), bound);
+           is_better(get_window_end(value, get_bound_margin(value)), bound);
   }
 
   /// A NaN, which prunes nothing, and the best value of the type are BoundRank::unbounded.

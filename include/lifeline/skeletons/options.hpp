@@ -38,7 +38,8 @@ struct BranchAndBoundOptions {
   /// Seek only solutions that are at least this good.
   std::optional<Value> objective_limit{};
   /// A window, the last value of a list and an objective limit include floating-point values up to this far
-  /// beyond them. The default is 1e-12 * max(1, |value|), or 1e-5 times that maximum for a float.
+  /// beyond them. The default is at most 1e-12 * max(1, |value|), or 1e-5 times that maximum for a float, and
+  /// less if all values of the search are small.
   std::optional<Value> tolerance{};
   /// The JSON text of a witness to start from, or of a result or status that contains one.
   std::optional<std::string> initial_solution{};
@@ -96,7 +97,8 @@ struct BranchAndBoundOptions {
                            queue_memory_mib = parse_count(text);
                            check_condition(order == SearchOrder::best_first, "it needs --order best-first");
                          });
-    arguments.mark_library_options(first_index);
+    arguments.mark_library_options(first_index,
+                                   detail::encode(*this) != detail::encode(BranchAndBoundOptions()));
   }
 
   /// Whether the result lists solutions.

@@ -49,7 +49,9 @@ struct PruningRule {
   [[nodiscard]] Value get_gap_end(Value value) const {
     const auto is_within_gap = [&](Value bound) {
       const long double distance = std::abs(static_cast<long double>(value) - bound);
-      return (options.gap && compute_gap(value, bound) <= *options.gap) ||
+      // Beyond 0 the relative gap exceeds 1, but then returns to it, which would mislead the bisection.
+      const bool has_opposite_sign = std::min(value, bound) < Value{} && std::max(value, bound) > Value{};
+      return (options.gap && !has_opposite_sign && compute_gap(value, bound) <= *options.gap) ||
              (options.absolute_gap && distance <= *options.absolute_gap);
     };
     return is_finite(value) ? Values::find_best_value(value, is_within_gap) : value;

@@ -57,7 +57,21 @@ class PruningVisitor {
 
   /// A NaN prunes nothing as a bound, and fails in propose_solution() as a value.
   [[nodiscard]] bool is_relevant(Value value) const {
-    return threshold_ && (is_nan(value) || !Values::is_better(*threshold_, value));
+    const bool is_within_threshold = threshold_ && (is_nan(value) || !Values::is_better(*threshold_, value));
+    if (std::is_floating_point_v<Value> && !is_within_threshold && needs_scale_) [[unlikely]] {
+      record_scale(value);
+    }
+    return is_within_threshold;
+  }
+
+  /// Whether no task of the bag needs to start. Only a gap prunes by `get_proven_bound`, whose rounding
+  /// errors could cost an exact search a solution.
+  [[nodiscard]] bool excludes_bag() const {
+    constexpr bool has_proven_bound = requires(const State& state) { space_.get_proven_bound(state); };
+    const BoundRank bound = context_.get_bound_state().bag_bound;
+    return bound != BoundRank::unbounded &&
+           (!threshold_ ||
+            ((!has_proven_bound || search_.options_.has_gap()) && !is_relevant(Values::get_value(bound))));
   }
 
   /// Adopts a better incumbent of another worker, and returns whether there was one.
@@ -102,6 +116,12 @@ class PruningVisitor {
  private:
   [[nodiscard]] bool is_improvement(Value value) const { return Values::is_better(value, value_to_beat_); }
 
+  [[gnu::noinline]] void record_scale(Value value) const {
+    RoundingModel<Value>& rounding = context_.get_result().rounding;
+    rounding.record_value(value);
+    needs_scale_ = rounding.scale < 1;
+  }
+
   void propose_initial_solution(const std::optional<SolutionOf<Space>>& solution, BoundRank root_bound) {
     if (solution) {
       verify_initial_solution(space_, *solution, root_bound);
@@ -137,6 +157,10 @@ class PruningVisitor {
   void add_solution(const SolutionOf<Space>& solution) {
     best_value_.add(solution.value);
     context_.get_result().capacity = search_.options_.get_list_capacity();
+    context_.get_result().rounding.tolerance = search_.options_.tolerance;
+    if (needs_scale_) {
+      record_scale(solution.value);
+    }
     context_.get_result().add_solution(solution);
     if (search_.options_.has_list()) {
       get_list().add_solution(solution);
@@ -146,7 +170,7 @@ class PruningVisitor {
   List& get_list() {
     std::shared_ptr<void>& list = context_.get_bound_state().solution_list;
     if (!list) {
-      list = std::make_shared<List>(search_.options_.get_list_capacity(), HasKeys<Space>);
+      list = std::make_shared<List>(search_.make_empty_result(), HasKeys<Space>);
     }
     return *static_cast<List*>(list.get());
   }
@@ -164,6 +188,9 @@ class PruningVisitor {
     value_to_beat_ = best_value_.value.value_or(Values::get_worst_value());
     threshold_ = search_.get_pruning_rule().get_threshold(best_value_.value, last_value);
     record_pruned_bound();
+    if (search_.options_.has_gap() && excludes_bag()) {
+      threshold_.reset();
+    }
     apply_probe_limit();
   }
 
@@ -194,6 +221,9 @@ class PruningVisitor {
   Value value_to_beat_{};  ///< A copy of `best_value_`, or the worst value.
   CachedBound<Value> cached_bound_;
   ProbeLimit<Value>* probe_limit_ = nullptr;
+  /// The report will depend on RoundingModel::scale, which can still grow.
+  mutable bool needs_scale_ = std::is_floating_point_v<Value> && !search_.options_.tolerance &&
+                              (search_.options_.window || search_.options_.objective_limit);
 };
 
 }  // namespace lifeline::detail

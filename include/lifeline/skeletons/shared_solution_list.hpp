@@ -23,7 +23,7 @@ class SharedSolutionList {
 
   /// If `is_eager`, each change is exchanged at once, so that a repeated task prunes like its first
   /// execution.
-  SharedSolutionList(std::uint64_t capacity, bool is_eager) : list_{{}, capacity}, is_eager_(is_eager) {}
+  SharedSolutionList(List empty_list, bool is_eager) : list_(std::move(empty_list)), is_eager_(is_eager) {}
 
   /// Returns the value of the last solution if the list is full.
   [[nodiscard]] std::optional<Value> get_last_value() const {

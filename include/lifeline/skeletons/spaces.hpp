@@ -113,6 +113,14 @@ consteval bool check_moves() {
         requires requires { space.make_next_move(state, {}, move); } || requires { space.make_next_move(state, cursor, {}); } ||
             requires { space.make_next_move(state, {}, move, {}); } || requires { space.make_next_move(state, cursor, {}, {}); } ||
             requires { space.apply_move({}, move); } ||
+            LIFELINE_COPIES_ARGUMENT(CursorOf<Space>, space.make_next_move, (state,), (, move)) ||
+            LIFELINE_COPIES_ARGUMENT(Move, space.make_next_move, (state, cursor,), ()) ||
+            LIFELINE_COPIES_ARGUMENT(State, space.apply_move, (), (, move)) ||
+            LIFELINE_COPIES_ARGUMENT(State, space.undo_move, (), (, move)) ||
+            LIFELINE_COPIES_ARGUMENT(State, space.undo_move, (), (, move, std::move(record))) ||
+            requires(typename Space::Value value) {
+              requires LIFELINE_COPIES_ARGUMENT(CursorOf<Space>, space.make_next_move, (state,), (, move, value)) ||
+                  LIFELINE_COPIES_ARGUMENT(Move, space.make_next_move, (state, cursor,), (, value)); } ||
             requires { space.undo_move({}, move); } || requires { space.undo_move({}, move, std::move(record)); }; })
   if constexpr (ComparableState<State>) {
     return true;
@@ -138,7 +146,12 @@ consteval bool check_tree() {
   LIFELINE_REQUIRE("`make_next_child` must take both the parent and the child as `State&`",
       !requires(const Space& space, typename Space::State& state) {
         requires requires { space.make_next_child({}, state); } || requires { space.make_next_child(state, {}); } ||
-            requires { space.make_next_child({}, state, {}); } || requires { space.make_next_child(state, {}, {}); }; })
+            requires { space.make_next_child({}, state, {}); } || requires { space.make_next_child(state, {}, {}); } ||
+            LIFELINE_COPIES_ARGUMENT(typename Space::State, space.make_next_child, (), (, state)) ||
+            LIFELINE_COPIES_ARGUMENT(typename Space::State, space.make_next_child, (state,), ()) ||
+            requires(typename Space::Value value) {
+              requires LIFELINE_COPIES_ARGUMENT(typename Space::State, space.make_next_child, (), (, state, value)) ||
+                  LIFELINE_COPIES_ARGUMENT(typename Space::State, space.make_next_child, (state,), (, value)); }; })
   return true;
 }
 
@@ -150,7 +163,8 @@ consteval bool check_enumeration_space() {
   LIFELINE_REQUIRE("the space needs a member type `Result`, and `void visit(const State&, Result&) const`",
       requires(const Space& space, const typename Space::State& state, typename Space::Result& result) {
         { space.visit(state, result) } -> std::same_as<void>;
-        requires !requires { space.visit(state, {}); }; })
+        requires !requires { space.visit(state, {}); };
+        requires !LIFELINE_COPIES_ARGUMENT(typename Space::Result, space.visit, (state,), ()); })
   return true;
 }
 

@@ -1,6 +1,7 @@
 lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp keys_test.cpp
                   user_state_test.cpp worker_space_test.cpp
                   DEPENDS lifeline_program)
+lifeline_add_test(result_lists_test SOURCES result_lists_test.cpp DEPENDS lifeline_program)
 lifeline_add_test(bounds_test SOURCES bounds_test.cpp DEPENDS lifeline_program)
 lifeline_add_test(fold_test SOURCES fold_test.cpp DEPENDS lifeline_program)
 

@@ -242,7 +242,7 @@ TEST(SharedSolutionList, WorkersWithPartialListsGetTheLastValueOfTheirUnion) {
   BranchAndBound<CostTree<int, Goal::minimize>>::Result result;
   const detail::NoRound round;
   BagContext<BranchAndBound<CostTree<int, Goal::minimize>>> context({}, result, round, service.get());
-  std::array lists{List(4, true), List(4, true), List(4, true)};
+  std::array lists{List({{}, 4}, true), List({{}, 4}, true), List({{}, 4}, true)};
   const auto exchange_solutions = [&](List& list) {
     list.exchange_solutions(context, [&](const auto& solution) { list.add_solution(solution); });
   };

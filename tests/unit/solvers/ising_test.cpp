@@ -1,3 +1,4 @@
+#include "../known_issue.hpp"
 #include "ising/elimination.hpp"
 #include "ising/problem.hpp"
 #include "solver_checks.hpp"
@@ -264,6 +265,70 @@ TEST(Ising, ListsEveryStateOfAWindowThatSpansAllEnergies) {
 TEST(Ising, RefusesTooManyInterconnectedSpins) {
   Problem problem{.instance = generate_instance(max_dense_spin_count + 1, 0.02, 0)};
   EXPECT_THROW(problem.validate(), lifeline::InputError);
+}
+
+TEST(Ising, SearchOfComponentsStopsOnceTheirTotalBoundMeetsTheGap) {
+  const Instance instance = join_instances({generate_instance(60, 1, 0), generate_instance(27, 1, 5)});
+  const auto run_first_round = [](const ComponentSearch& search, std::uint64_t task_limit) {
+    lifeline::testing::SearchOutcome<ComponentSearch> outcome;
+    auto bag = search.make_root_bag(search.make_first_round());
+    lifeline::testing::process_bag(search, bag, task_limit, outcome);
+    return outcome;
+  };
+  const ComponentSearch exact_search(instance, {}, Convention::plus);
+  const double root_gap = std::stod(
+      exact_search
+          .report_progress(exact_search.make_first_round(), run_first_round(exact_search, 1).result, {})
+          .gap);
+  const ComponentSearch search(instance, {.gap = 1.01 * root_gap}, Convention::plus);
+  lifeline::detail::expect_known_issue(run_first_round(search, 10).task_count > 1,
+                                       "each component must meet an equal part of the gap");
+}
+
+Spins find_deterministic_witness(const Instance& instance, unsigned seed) {
+  Problem problem{.instance = instance, .options = {.is_deterministic = true}};
+  problem.validate();
+  const auto search = std::get<Search>(problem.make_search());
+  return std::get<OptimumReport>(search.report(lifeline::testing::run_with_steals(search, seed).result))
+      .witness;
+}
+
+TEST(Ising, DeterministicWitnessIsTheLeastGroundState) {
+  for (unsigned seed = 0; seed < 150; ++seed) {
+    const Instance instance = generate_instance(1 + seed % 11, std::array{0.15, 0.5, 1.0}[seed % 3], seed);
+    const Spins expected = std::ranges::min(list_states(instance), Search::Result::Order()).witness;
+    EXPECT_EQ(find_deterministic_witness(instance, seed), expected) << "seed " << seed;
+    const ComponentSearch search(instance, {.is_deterministic = true}, Convention::plus);
+    EXPECT_EQ(std::get<OptimumReport>(solve_components(search, seed)).witness, expected) << "seed " << seed;
+  }
+}
+
+// The last spin has 100 neighbors, so only an order that does not descend fits.
+TEST(Ising, DeterministicWitnessOfAStarOfFrustratedTrianglesIsTheLeast) {
+  constexpr SpinIndex center = 100;
+  Instance instance{.spin_count = center + 1};
+  for (SpinIndex spin = 0; spin < center / 2; ++spin) {
+    const SpinIndex partner = spin + (center / 2);
+    instance.couplings.insert(instance.couplings.end(),
+                              {{spin, partner, 1}, {spin, center, 1}, {partner, center, 1}});
+  }
+  std::ranges::sort(instance.couplings);
+  Spins expected(instance.spin_count, -1);
+  expected.front() = expected.back() = 1;
+  EXPECT_EQ(find_deterministic_witness(instance, 0), expected);
+}
+
+TEST(Ising, DeterministicWitnessOfASearchedComponentStartsWithMinusOne) {
+  const Instance part = generate_instance(27, 1, 0);
+  const Instance instance = join_instances({{.spin_count = 1}, part});
+  const auto witness =
+      std::get<OptimumReport>(
+          solve_components(ComponentSearch(instance, {.is_deterministic = true}, Convention::plus), 0))
+          .witness;
+  const auto list = std::get<WindowReport>(
+      solve_components(ComponentSearch(instance, {.best_count = 1}, Convention::plus), 0));
+  EXPECT_EQ(witness, list.witness);
+  EXPECT_EQ(witness[1], -1);
 }
 
 }  // namespace

@@ -131,5 +131,17 @@ TEST(Knapsack, ListsEverySubsetInTheWindow) {
   }
 }
 
+TEST(Knapsack, DeterministicWitnessIsTheLeastOptimum) {
+  for (unsigned seed = 0; seed < 960; ++seed) {
+    const Problem problem{generate_instance(seed / 8 % 12, seed < 480 ? 6 : 40, seed),
+                          {.is_deterministic = true}};
+    const Solution expected = std::ranges::min(list_subsets(problem.instance), Search::Result::Order());
+    const auto search = problem.make_search();
+    const auto report = std::get<0>(search.report(lifeline::testing::run_with_steals(search, seed).result));
+    ASSERT_EQ(report.optimum, expected.value) << "seed " << seed;
+    ASSERT_EQ(report.witness, expected.witness) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace solvers::knapsack

@@ -152,6 +152,18 @@ TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
               ::testing::UnorderedElementsAre(0xFFFFFFFFU, 3'999'999'999U));
 }
 
+TEST(Parsers, RejectAnEdgeListThatLacksDeclaredEdges) {
+  const std::string rows = "1 2\n1 3\n1 4\n2 3\n2 4\n3 4\n";
+  for (const std::string header : {"4 6\n", "# Graph\r\n# Nodes: 4 Edges: 6\r\n"}) {
+    EXPECT_EQ(clique::parse_graph(header + rows).edges.size(), 6U);
+    for (std::size_t size = 4; size < rows.size(); size += 4) {
+      EXPECT_THAT([&] { clique::parse_graph(header + rows.substr(0, size)); },
+                  ThrowsMessage<InputError>(HasSubstr("the file ends after " + std::to_string(size / 4))));
+    }
+  }
+  EXPECT_EQ(clique::parse_graph("4 6\n4 6\n1 2\n").edges.size(), 2U);
+}
+
 clique::Graph parse_with_columns(std::string_view columns, std::string_view text) {
   return clique::parse_edge_list(text, clique::parse_edge_columns(columns));
 }
