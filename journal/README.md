@@ -125,6 +125,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Skeletons that change one state in place, and skeletons with keys](moves.md)
 - [Folds](fold.md)
 - [The K best solutions](best-solutions.md)
+- [A default tolerance for any unit](default-tolerance.md)
+- [Caveats for which no default can be right](caveats-without-a-default.md)
 - [Best-first search](best-first.md)
 - [The proven bound](proven-bound.md)
 - [Many instances in one job](instances.md)
