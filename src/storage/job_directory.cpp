@@ -504,7 +504,8 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
     write_description(job);
   }
   if (!read_problem(given.problem)) {
-    replace_job_file(get_problem_path(given.problem), problem, {});
+    // A later sync could succeed without the data, after an earlier one has reported their loss.
+    replace_job_file(get_problem_path(given.problem), problem, {.is_durable = !is_temporary_});
   }
   return job;
 }
