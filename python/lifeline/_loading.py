@@ -27,6 +27,7 @@ from ._reduction import import_cloudpickle
 from ._searches import count_parameters
 from ._sources import describe_missing_guard, hash_file, is_excluded_module, is_user_file
 from ._variables import ModuleSynchronizer
+from ._worker_state import fork_policy
 
 MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
 METHOD_NAMES = (
@@ -199,6 +200,7 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
     enter_locations(header, locations)
     sys.setrecursionlimit(header.get("recursion_limit", sys.getrecursionlimit()))
     import_cloudpickle()  # Before the fork, and before an import can need it.
+    fork_policy.has_process_state = bool(module_state.process_state)
     synchronizer = ModuleSynchronizer(
         module_state, VariableCodec if "format" in header else VariableCodecOfFormat1
     )

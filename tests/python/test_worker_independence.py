@@ -1,5 +1,7 @@
 """The workers of a node share nothing that the import of a module has created."""
 
+import pytest
+
 from support import run_script
 
 # Two tasks meet, so they run in two workers at once. Each returns what `model.observe` gives it.
@@ -56,3 +58,24 @@ def test_each_worker_has_its_own_lock(tmp_path):
 def test_workers_are_forked_if_they_would_share_only_an_output_file(tmp_path):
     statement = "log = functools.cache(lambda: open(__file__ + '.log', 'a')); log()"
     assert observe_workers(tmp_path, statement, "0") == ([0, 0], False)
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_seeded"),
+    [
+        ("", False),
+        ("numpy.random.random()", False),
+        ("numpy.random.seed(1)", True),
+        ("numpy.random.set_state(numpy.random.RandomState(1).get_state())", True),
+        ("numpy.random.set_bit_generator(numpy.random.PCG64(1))", True),
+    ],
+)
+def test_workers_draw_equal_numbers_only_with_a_seed(tmp_path, statement, is_seeded):
+    (first, second), _ = observe_workers(tmp_path, statement, "numpy.random.random()")
+    assert (first == second) == is_seeded
+
+
+def test_each_worker_creates_its_own_process_state(tmp_path):
+    statement = "generator = numpy.random.default_rng()"
+    (first, second), _ = observe_workers(tmp_path, statement, "generator.random()", "model.generator")
+    assert first != second
