@@ -28,6 +28,7 @@ from ._searches import count_parameters
 from ._sources import describe_missing_guard, hash_file, is_excluded_module, is_user_file
 from ._variables import ModuleSynchronizer
 from ._worker_state import fork_policy
+from ._workers import cache_worker
 
 MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
 METHOD_NAMES = (
@@ -143,7 +144,7 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
 
 def bind_worker(methods: dict[str, Any], make_worker: Callable[[], Any], takes_worker: bool) -> None:
     """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
-    get_worker = functools.cache(make_worker)  # Its first call follows the fork.
+    get_worker = cache_worker(make_worker)  # Its first call follows the fork.
 
     def call_after_worker(method: Callable[..., Any], *arguments: Any) -> Any:
         get_worker()

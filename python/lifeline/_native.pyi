@@ -38,7 +38,7 @@ class Context:
         """Return whether a long task should spawn its remainder and return."""
 
     def is_leaving(self) -> bool:
-        """Return whether the node has its notice, or is removed as a straggler."""
+        """Return whether the node has its notice or is a straggler, or the job is being suspended."""
 
     def get_leave_deadline(self) -> float | None:
         """Return the `time.monotonic` by which a task on a leaving node must return, or None."""

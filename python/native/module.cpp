@@ -47,6 +47,10 @@ bool prepare_forks() {
   return import_attribute("lifeline._worker_state", "fork_policy").attr("prepare_forks")().cast<bool>();
 }
 
+void destroy_workers() {
+  py::module_::import("lifeline._workers").attr("destroy_workers")();
+}
+
 /// Skips the handlers of `pthread_atfork`. Returns -1 on failure, as before glibc 2.34.
 pid_t fork_without_handlers() {
   void* const function = ::dlsym(RTLD_DEFAULT, "_Fork");
@@ -63,8 +67,9 @@ int run_program(const std::string& kind, std::vector<std::string> command,
   detail::get_program_command() = std::move(command);
   const ProgramPointer program = make_program(kind);
   if (detail::is_template_process()) {
-    detail::serve_template(*detail::add_instance_support(program),
-                           {.fork_process = fork_interpreter, .is_forkable = prepare_forks});
+    detail::serve_template(
+        *detail::add_instance_support(program),
+        {.fork_process = fork_interpreter, .is_forkable = prepare_forks, .destroy_workers = destroy_workers});
   }
   std::vector<const char*> words(arguments.size());
   std::ranges::transform(arguments, words.begin(), [](const std::string& word) { return word.c_str(); });

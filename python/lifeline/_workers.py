@@ -1,0 +1,24 @@
+"""Keeps the results of `make_worker` in a worker process, and releases them at its end."""
+
+import functools
+import gc
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+caches: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def cache_worker(make_worker: Callable[[], Any]) -> Callable[[], Any]:
+    cache = functools.cache(make_worker)
+    caches.add(cache)
+    return cache
+
+
+def destroy_workers() -> None:
+    """Run the finalizers of the workers, since the process exits without finalizing the interpreter."""
+    used_caches = [cache for cache in caches if cache.cache_info().currsize > 0]
+    for cache in used_caches:
+        cache.cache_clear()
+    if used_caches:
+        gc.collect()  # A worker may be part of a cycle.
