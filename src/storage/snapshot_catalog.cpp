@@ -118,7 +118,7 @@ std::optional<fs::path> SnapshotCatalog::find_saved_work() const {
     return get_snapshot_path(*snapshot);
   }
   for (const std::uint32_t run_number : directory_->list_run_numbers()) {
-    const fs::path run_path = directory_->get_run_path(run_number);
+    fs::path run_path = directory_->get_run_path(run_number);
     const std::optional<RunEnd> end = directory_->read_run_end(run_number);
     if ((end && end->kind == RunEndKind::suspended) || !list_log_files(run_path).empty()) {
       return run_path;
