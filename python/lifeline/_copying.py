@@ -62,12 +62,23 @@ def is_immutable_value_type(kind: Any) -> bool:
     return has_value_hash and kind.__dictoffset__ == 0 and not is_view
 
 
+def is_declared_shared(kind: Any) -> bool:
+    """Whether its `__deepcopy__` only returns `self`."""
+    method = getattr(kind, "__deepcopy__", None)
+    return (
+        isinstance(method, FunctionType)
+        and method.__code__.co_code == (lambda self, memo: self).__code__.co_code
+    )
+
+
 def select_category(kind: Any) -> Category:
     if kind in BUILTIN_CATEGORIES:
         return BUILTIN_CATEGORIES[kind]
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
         return Category.ARRAY
     if issubclass(kind, SHARED_TYPES) or kind.__module__ == f"{__package__}._objects":  # Those are names.
+        return Category.IMMUTABLE
+    if is_declared_shared(kind):
         return Category.IMMUTABLE
     traits = get_type_traits(kind)
     if traits.is_plain and traits.base is tuple:

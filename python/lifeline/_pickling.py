@@ -18,6 +18,7 @@ from ._reduction import (
     is_exact_array,
     is_user_module,
     reduce_object,
+    suspend_collection,
 )
 from ._references import SEARCH_ROOT, ObjectIndex, Reference, initial_objects, make_resolver
 from ._sets import BASE_SET_TYPES, SetProxies, SetProxy
@@ -234,6 +235,7 @@ class PickledSearch(NamedTuple):
     objects: list[tuple[Reference, Any]]  # All that it contains, with the references that nodes give them.
 
 
+@suspend_collection()
 def dump_search(search: object, module_objects: ObjectIndex) -> PickledSearch:
     def dump_once() -> PickledSearch:
         file = io.BytesIO()
@@ -288,6 +290,7 @@ class SearchUnpickler(pickle.Unpickler):
         initial_objects.add_search_objects(name_objects(self.memo.copy().items()))
 
 
+@suspend_collection()
 def load_search(pickled_search: bytes) -> tuple[Any, set[int]]:
     """Return the search, and the ids of its objects of modules. `__main__` gets the script's part."""
     sys.modules[f"{__package__}._node_main"] = sys.modules["__main__"]  # Its code is still running.

@@ -1,16 +1,18 @@
 """Takes an object apart in the one way that pickles, copies and descriptions all use."""
 
 import contextlib
+import contextvars
 import dataclasses
 import enum
 import functools
+import gc
 import importlib
 import operator
 import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import BuiltinFunctionType, GenericAlias, MemberDescriptorType, ModuleType, UnionType
 from typing import Any
 
@@ -179,9 +181,10 @@ def list_attributes(value: Any) -> dict[str, Any]:
     for name, slot in get_type_traits(type(value)).slots.items():
         with contextlib.suppress(AttributeError):
             attributes[name] = slot.__get__(value)
-    with contextlib.suppress(AttributeError):
-        attributes.update(get_namespace(value))
-    return attributes
+    try:
+        return attributes | get_namespace(value)
+    except AttributeError:
+        return attributes
 
 
 get_slots: Callable[[type], dict[str, Any]] = functools.cache(list_slots)  # A shell has them too.
@@ -298,6 +301,18 @@ def reduce_object(value: Any, protocol: int, omitted_names: Iterable[str] = ()) 
     return function, arguments, state, elements, entries, setter
 
 
+@contextlib.contextmanager
+def suspend_collection() -> Iterator[None]:
+    """The garbage collector would scan the growing tables of a large search again and again."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 def call_on_deep_stack(function: Callable[[], Any]) -> Any:
     outcome: list[Any] = [None, None]
 
@@ -310,7 +325,7 @@ def call_on_deep_stack(function: Callable[[], Any]) -> Any:
     recursion_limit, stack_bytes = sys.getrecursionlimit(), threading.stack_size(DEEP_STACK_BYTES)
     sys.setrecursionlimit(DEEP_RECURSION_LIMIT)
     try:
-        thread = threading.Thread(target=record_outcome, daemon=True)
+        thread = threading.Thread(target=contextvars.copy_context().run, args=[record_outcome], daemon=True)
         thread.start()
         thread.join()
     finally:

@@ -2,11 +2,14 @@
 
 import abc
 import dis
+import functools
 import inspect
+import traceback
 import types
 from collections.abc import Callable
 from typing import Any, ClassVar, Literal
 
+from ._reduction import is_user_module
 from ._shells import list_code_objects
 
 
@@ -18,29 +21,38 @@ def count_parameters(method: Callable[..., Any]) -> int:
     )
 
 
-def refuse_unused_methods(search: object, base_name: str, names: tuple[str, ...]) -> None:
-    """The runtime does not call these methods of other kinds of searches. The search itself may."""
+def is_called_by_user(search: object, name: str) -> bool:
+    """Whether a method of `search`, or a function that is calling this package, has that name in its code."""
     members = [member for owner in type(search).__mro__ for member in vars(owner).values()]
     codes = [member.__code__ for member in members if isinstance(member, types.FunctionType)]
-    used_names = {name for code in codes for part in list_code_objects(code) for name in part.co_names}
+    frames = [frame for frame, _ in traceback.walk_stack(None)]
+    codes += [frame.f_code for frame in frames if is_user_module(frame.f_globals.get("__name__"))]
+    return any(name in part.co_names for code in codes for part in list_code_objects(code))
+
+
+def refuse_unused_methods(search: object, base_name: str, names: tuple[str, ...]) -> None:
+    """The runtime calls these methods only for other kinds of searches."""
     for name in names:
-        if callable(getattr(search, name, None)) and name not in used_names:
+        if callable(getattr(search, name, None)) and not is_called_by_user(search, name):
             raise TypeError(
                 f"{base_name} does not call the method `{name}`; remove it, or give it another name"
             )
 
 
-def returns_only_none(function: Any) -> bool:
+@functools.lru_cache(64)
+def forgets_result(function: Any) -> bool:
+    """Whether `function` uses a name, is no generator, and returns only None."""
     if not isinstance(function, types.FunctionType) or inspect.isgeneratorfunction(function):
         return False
     instructions = list(dis.get_instructions(function))
-    return all(
+    returns_none = {
         instruction.argval is None
         if instruction.opname == "RETURN_CONST"
         else (previous.opname, previous.argval, instruction.is_jump_target) == ("LOAD_CONST", None, False)
         for previous, instruction in zip(instructions, instructions[1:])
         if instruction.opname in ("RETURN_VALUE", "RETURN_CONST")
-    )
+    }
+    return returns_none == {True} and bool(function.__code__.co_names)
 
 
 class PythonSearch(abc.ABC):
@@ -110,8 +122,7 @@ class Tree(PythonSearch):
         refuse_unused_methods(self, "a skeleton", ("report", "set_up", "set_up_next_round", "get_priority"))
         if not hasattr(self, "get_key"):
             refuse_unused_methods(self, "a skeleton without `get_key`", ("get_cost",))
-        function = getattr(self.make_children, "__func__", None)
-        if returns_only_none(function) and function.__code__.co_names:  # type: ignore[union-attr]
+        if forgets_result(getattr(self.make_children, "__func__", None)):
             raise TypeError("`make_children` has no `yield`, and no `return` with the children")
 
 

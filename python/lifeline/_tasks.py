@@ -64,7 +64,8 @@ class TaskPickler(Pickler):
         return reference if self.refers_to_search else None
 
     def is_linked(self, module: types.ModuleType) -> bool:
-        return True
+        """A node lacks the variables of a client's script."""
+        return initial_objects.has_search or super().is_linked(module)
 
     def reducer_override(self, value: Any) -> Any:
         if name := find_shared_name(value):

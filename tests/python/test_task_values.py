@@ -322,6 +322,21 @@ def test_search_that_needs_the_identity_of_a_changed_object_is_refused():
         lifeline.run(Identifying(), workers=1)
 
 
+def test_object_whose_deep_copy_is_itself_is_always_a_reference():
+    class SharedModel(Model):
+        def __deepcopy__(self, memo):
+            return self
+
+    class Identifying(ModelSearch):
+        def get_weight(self, model):
+            time.sleep(0.001)
+            return int(model is self.model)
+
+    search = Identifying()
+    search.model = SharedModel()
+    assert lifeline.run(search, nodes=2, workers=2).result == 2 ** (DEPTH + 1) - 1
+
+
 def test_client_reads_a_stored_value_that_holds_objects_of_the_search(tmp_path):
     class Storing(ModelSearch):
         def execute(self, task, context):
