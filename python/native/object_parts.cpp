@@ -104,11 +104,28 @@ bool has_element(const setentry& entry) {
 
 bool is_immutable_to_depth(PyObject* object, int depth);
 
-bool is_immutable_part(PyObject* part, int depth) {
-  return part == nullptr || is_scalar(part) || is_immutable_to_depth(part, depth - 1);
+bool is_short_tuple(PyObject* object) {
+  return PyTuple_CheckExact(object) && Py_SIZE(object) < min_remembered_size;
+}
+
+[[gnu::always_inline]] inline bool is_immutable_part(PyObject* part, int depth) {
+  const auto is_scalar_element = [](PyObject* element) { return is_scalar(element); };
+  return part == nullptr || is_scalar(part) ||
+         (is_short_tuple(part) && std::ranges::all_of(get_elements(part), is_scalar_element)) ||
+         is_immutable_to_depth(part, depth - 1);
+}
+
+/// An instance has no dict until one is requested, and the collector's traversal requests none.
+bool has_scalar_attributes(PyObject* instance) {
+  const visitproc visit = [](PyObject* part, void* type) { return is_scalar(part) || part == type ? 0 : 1; };
+  PyTypeObject* const type = Py_TYPE(instance);
+  return PyType_IS_GC(type) && type->tp_traverse(instance, visit, type) == 0;
 }
 
 bool has_immutable_attributes(PyObject* instance, const Layout& layout, int depth) {
+  if (has_scalar_attributes(instance)) {
+    return true;
+  }
   const py::object dict = find_instance_dict(instance);
   PyObject* value = nullptr;
   for (Py_ssize_t position = 0; dict && PyDict_Next(dict.ptr(), &position, nullptr, &value) != 0;) {
@@ -214,13 +231,12 @@ void append_parts(PyObject* object, const Layout& layout, Parts& parts) {
 }
 
 bool is_immutable(PyObject* object) {
-  const bool is_short_tuple =
-      object != nullptr && PyTuple_CheckExact(object) && Py_SIZE(object) < min_remembered_size;
-  return is_short_tuple ? std::ranges::all_of(get_elements(object),
-                                              [](PyObject* element) {
-                                                return is_immutable_part(element, max_immutable_depth);
-                                              })
-                        : is_immutable_part(object, max_immutable_depth);
+  if (object == nullptr || !is_short_tuple(object)) {
+    return is_immutable_part(object, max_immutable_depth);
+  }
+  return std::ranges::all_of(get_elements(object), [](PyObject* element) {
+    return is_immutable_part(element, max_immutable_depth);
+  });
 }
 
 void remember_immutable(PyObject* object) {
