@@ -8,6 +8,7 @@ import contextlib
 import functools
 import os
 import pickle
+import random
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
@@ -26,6 +27,7 @@ from ._subtrees import (
     SubtreeSolver,
     describe_sample,
     select_samples,
+    solve_other_end,
     solve_prefix,
     solve_samples,
 )
@@ -35,6 +37,13 @@ TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much lat
 # A random result seems to differ constantly with a probability below 10^-7.
 REPETITION_COUNT = 13
 MAX_COMPARED_SEARCH_COUNT = 8
+HASH_SEED_COUNT = 12  # They all give a set of two elements one order with a probability of 1 in 4,096.
+MISSING_STATE_ADVICE = (
+    "The search depends on state that no pickle contains, such as a seeded random generator, what a call "
+    "has stored inside a library, `globals()`, or the order of a set that a task builds. Make that state an "
+    "attribute of the search, set it at the top level of a module of your own that the search imports, or "
+    "use `sorted`. If the difference is harmless, pass compare_with_caller=False"
+)
 NODE_SOURCE = f"import sys; sys.path.insert(0, sys.argv[1]); import {__name__} as node; node.serve_caller()"
 
 # The summary of each sample, in the caller and on the node.
@@ -48,9 +57,17 @@ class Difference(NamedTuple):
     node_number: Any
 
 
+def scatter_addresses(seed: int) -> list[bytes]:
+    """Until the result is freed, new objects have other addresses, and so their sets have another order."""
+    generator = random.Random(seed)
+    blocks = [bytes(generator.randrange(1, 200)) for _ in range(20_000 if seed else 0)]
+    return generator.sample(blocks, len(blocks) // 2)
+
+
 def serve_caller() -> None:
-    """Read the definition and describe it. Then solve the samples of each further request."""
+    """Read the definition and describe it. Then call the function of each further request."""
     exit_with_parent()
+    _blocks = scatter_addresses(int(os.environ["PYTHONHASHSEED"]))  # noqa: F841
     requests, replies = open(os.dup(0), "rb"), open(os.dup(1), "wb")
     for descriptor in (0, 1):
         os.dup2(2, descriptor)
@@ -59,18 +76,18 @@ def serve_caller() -> None:
     while True:
         pickle.dump(reply, replies)
         replies.flush()
-        index, samples = pickle.load(requests)
+        index, solve = pickle.load(requests)
         methods = collect_methods(loaded.kind, loaded.searches[index])
-        reply = call_in_fork(lambda: solve_samples(loaded.kind, methods, samples), TIMEOUT_S)
+        reply = call_in_fork(lambda: solve(loaded.kind, methods), TIMEOUT_S)
 
 
-def start_node() -> "subprocess.Popen[bytes]":
+def start_node(hash_seed: int = 0) -> "subprocess.Popen[bytes]":
     return subprocess.Popen(
         [sys.executable, "-P", "-c", NODE_SOURCE, os.path.dirname(os.path.dirname(__file__))],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
-        env={**os.environ, **NODE_ENVIRONMENT},
+        env={**os.environ, **NODE_ENVIRONMENT, "PYTHONHASHSEED": str(hash_seed)},
         start_new_session=True,
     )
 
@@ -133,7 +150,7 @@ class Comparison:
             return solve_samples(self.kind, methods, samples)
 
         def solve_on_both_sides() -> Outcome:
-            self.send_request((index, samples))
+            self.send_request((index, functools.partial(solve_samples, samples=samples)))
             summaries = self.call_in_caller(search, solve_after_root)
             return summaries or [], self.read_reply() or []
 
@@ -143,12 +160,44 @@ class Comparison:
                 "the nodes would compute another result than this process: for the task "
                 f"{self.call_in_caller(search, lambda _: describe_sample(sample))} and its descendants, "
                 f"`{difference.path}` is {difference.number} here and {difference.node_number} on a node. "
-                "The search depends on state that no pickle contains, such as a seeded random generator, "
-                "what a call has stored inside a library, `globals()`, or the order of a set that a task "
-                "builds. Make that state an attribute of the search, set it at the top level of a module of "
-                "your own that the search imports, or use `sorted`. If the difference is harmless, pass "
-                "compare_with_caller=False"
+                f"{MISSING_STATE_ADVICE}"
             )
+
+    def compare_first_tasks(self, search: Any, index: int, task_count: int) -> None:
+        """These include the root, and the children that the samples reach last."""
+        solve = functools.partial(solve_other_end, task_count=task_count)
+
+        def solve_on_both_sides() -> Outcome:
+            self.send_request((index, solve))
+            return self.call_in_caller(
+                search, functools.partial(solve, self.kind)
+            ) or [], self.read_reply() or []
+
+        difference = find_difference(solve_on_both_sides)
+        if difference and not self.depends_on_set_order(
+            (index, solve), solve_on_both_sides()[1], difference.path
+        ):
+            raise InputError(
+                f"the nodes would compute another result than this process: for the first {task_count} "
+                f"tasks, `{difference.path}` is {difference.number} here and {difference.node_number} on a "
+                f"node. {MISSING_STATE_ADVICE}"
+            )
+
+    def depends_on_set_order(self, request: Any, summaries: list[Summary], path: str) -> bool:
+        """A pivot from a set gives other first tasks, and the same result."""
+        for hash_seed in range(1, HASH_SEED_COUNT + 1):
+            with start_node(hash_seed) as node:
+                try:
+                    other = Comparison(self.definition, node)
+                    other.send_request(self.definition.data)
+                    other.read_reply()
+                    other.send_request(request)
+                    other_summaries = other.read_reply()
+                finally:
+                    node.kill()
+            if not summaries or not other_summaries or is_different(summaries[0], other_summaries[0], path):
+                return True
+        return False
 
     def compare_repetition(self, search: Any, task_count: int) -> None:
         def solve_twice(methods: dict[str, Any]) -> Any:
@@ -184,9 +233,9 @@ class Comparison:
                 f"the result depends on the identity of an object in a task: for the first {task_count} "
                 f"tasks, `{difference.path}` is {difference.number} in the plain recursion, and "
                 f"{difference.node_number} with the copies that `spawn` and `yield` make. Only an unchanged "
-                "object of the search or of a module is not copied. Keep a cache of such an object in a "
-                "`functools.cached_property`, compare with `==` instead of `is`, and let no tasks "
-                "communicate through an object. If the copies are right, pass compare_with_caller=False"
+                "object of the search or of a module is not copied. Compare with `==` instead of `is`, and "
+                "let no tasks communicate through an object. If the changes are a cache, give the class a "
+                "`__deepcopy__` that returns `self`. If the copies are right, pass compare_with_caller=False"
             )
 
     def compare_search(self, search: Any, index: int, selection: Selection | None) -> None:
@@ -195,6 +244,7 @@ class Comparison:
         if selection.samples:
             self.compare_samples(search, index, selection.samples)
         if selection.duration_s < 2 * MAX_SELECTION_DURATION_S:
+            self.compare_first_tasks(search, index, selection.task_count)
             if selection.has_mutable_tasks:
                 self.compare_passing(search, selection.task_count)
             if selection.has_changed_objects:

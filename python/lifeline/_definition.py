@@ -92,9 +92,10 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
     type_traits.clear()  # A notebook may have changed a class.
     modules = describe_modules()
     own_paths = {name: path for name, (path, _) in modules.items() if is_own_module(path)}
+    source = read_user_source(own_paths.values())
     module_objects = index_own_objects(own_paths.keys(), process_state)
     try:
-        pickled_search = dump_search(search, module_objects)
+        pickled_search = dump_search(search, module_objects, seeds_random(source))
     except Exception as error:
         error.add_note(
             "Nodes get the search as a pickle, with the global variables that its methods use. Create "
@@ -107,7 +108,6 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
         for path, value in collect_all_variables(own_paths.keys(), ()).items()
         if is_definition(value) and (value.__module__, *value.__qualname__.split(".")) == path
     ]
-    source = read_user_source(own_paths.values())
     library_state = capture_library_state(source, own_paths, process_state)
     used_modules = add_used_modules(modules, pickled_search.data, pickled_search.definitions, module_state)
     importing_modules = list_importing_modules()

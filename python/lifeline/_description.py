@@ -27,6 +27,7 @@ from ._reduction import (
     reduce_object,
     set_attributes,
     set_state_and_attributes,
+    suspend_collection,
 )
 from ._sets import BASE_SET_TYPES
 from ._shells import (
@@ -196,6 +197,7 @@ class Describer:
         self.deferred_parts: list[tuple[int, list[Part]]] | None = []
         self.script_path = get_namespace(sys.modules["__main__"]).get("__file__")
 
+    @suspend_collection()
     def describe_value(self, value: Any, name: str) -> Description:
         self.queue.append((-1, [("{1}", name, value)]))
         self.process_queues()

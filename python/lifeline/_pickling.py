@@ -213,10 +213,29 @@ def dump_in_stages(value: Any, make_pickler: Callable[[Any], Pickler], file: Any
     return pickler
 
 
+def reduce_unseeded_generators(seeds_random: bool) -> dict[int, Any]:
+    """Return reductions by id. After `from random import random`, copies would repeat each other's numbers."""
+    names = [] if seeds_random else [("random", "_inst")]
+    if "numpy.random" in sys.modules and sys.modules["numpy.random"].mtrand._rand._bit_generator._seed_seq:
+        names.append(("numpy.random.mtrand", "_rand"))
+    return {id(get_module_member(*name)): (get_module_member, name, None, None, None, None) for name in names}
+
+
+class SearchDescriber(Describer):
+    generator_reductions: dict[int, Any]
+
+    def reduce_value(self, value: Any) -> Any:
+        return self.generator_reductions.get(id(value)) or super().reduce_value(value)
+
+
 class SearchPickler(Pickler):
-    def __init__(self, file: Any, module_objects: ObjectIndex) -> None:
+    def __init__(self, file: Any, module_objects: ObjectIndex, generator_reductions: dict[int, Any]) -> None:
         super().__init__(file)
         self.module_objects, self.set_proxies = module_objects, SetProxies()
+        self.generator_reductions = generator_reductions
+
+    def reduce_instance(self, value: Any) -> Any:
+        return self.generator_reductions.get(id(value)) or super().reduce_instance(value)
 
     def persistent_id(self, value: Any) -> Any:
         if entry := self.module_objects.get(id(value)):
@@ -236,11 +255,14 @@ class PickledSearch(NamedTuple):
 
 
 @suspend_collection()
-def dump_search(search: object, module_objects: ObjectIndex) -> PickledSearch:
+def dump_search(search: object, module_objects: ObjectIndex, seeds_random: bool) -> PickledSearch:
+    reductions = reduce_unseeded_generators(seeds_random)
+
     def dump_once() -> PickledSearch:
         file = io.BytesIO()
-        pickler = dump_in_stages(search, lambda file: SearchPickler(file, module_objects), file)
-        describer = Describer(None, module_objects, pickler.unlinked_function_ids)
+        pickler = dump_in_stages(search, lambda file: SearchPickler(file, module_objects, reductions), file)
+        describer = SearchDescriber(None, module_objects, pickler.unlinked_function_ids)
+        describer.generator_reductions = reductions
         description = describer.describe_value(search, "search")
         # The order of the description is the same in each run of a script, and so are the names.
         shells = [part for _, part in describer.objects.values() if id(part) in pickler.shells]

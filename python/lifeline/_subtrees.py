@@ -280,6 +280,7 @@ class PrefixSolver(SubtreeSolver):
     def __init__(self, kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> None:
         super().__init__(kind, methods, None)
         self.passing, self.remaining_count = passing, min(task_count, MAX_PREFIX_TASK_COUNT)
+        self.child_step, self.child_counts = 1, list[int]()
 
     def add_child(self, task: Any, is_keyed: bool) -> None:
         if self.passing is Passing.RECURSIVE:
@@ -295,16 +296,27 @@ class PrefixSolver(SubtreeSolver):
             if self.kind == "fold":
                 self.context.add(self.methods["get_initial_value"](task))
             self.expand_task(task)
-            for child in children:
+            self.child_counts.append(len(children))
+            for child in children[:: self.child_step]:
                 self.solve_subtree(_native.restore_task(*child))
 
     def add_solution(self, value: Any) -> None:
         """Keep the threshold, which `make_children` would get at other times."""
         self.context.add({"values": {value: 1}})
 
+    def solve_from_root(self) -> list[Summary]:
+        sys.setrecursionlimit(max(sys.getrecursionlimit(), 10 * MAX_PREFIX_TASK_COUNT))
+        self.solve_subtree(self.make_root())
+        return [self.context.summarizer.finish_summary()]
+
 
 def solve_prefix(kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> list[Summary]:
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), 10 * MAX_PREFIX_TASK_COUNT))
-    solver = PrefixSolver(kind, methods, passing, task_count)
-    solver.solve_subtree(solver.make_root())
-    return [solver.context.summarizer.finish_summary()]
+    return PrefixSolver(kind, methods, passing, task_count).solve_from_root()
+
+
+def solve_other_end(kind: str, methods: dict[str, Any], task_count: int) -> list[Summary]:
+    """Take the children in the opposite order of the selection. The summary also counts them."""
+    solver = PrefixSolver(kind, methods, Passing.COPIED, task_count)
+    solver.child_step = 1 if solver.is_reversed else -1
+    (summary,) = solver.solve_from_root()
+    return [summary | {"child_count": (sum(solver.child_counts), 0)}]
