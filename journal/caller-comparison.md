@@ -20,10 +20,17 @@ Any exception, crash or timeout leaves the verdict to the job.
 ## What must not be refused
 
 - Floats are compared with a tolerance, float keys are rounded, and of a witness only the leading value counts.
-- A part of the result counts only if it is constant in 13 repetitions on each side. That excludes times, process ids and random numbers. Equal results need no repetition.
+- A part of the result counts only if it is constant in the caller, and another one on the node, in 13 repetitions. That excludes times, process ids and random numbers. Equal results need no repetition.
 - A count of tasks does depend on a pivot from a set of strings, and is refused: 139 on a node, and another number in the caller. That cannot be told from an order that the caller has stored, which gives a wrong answer.
 
-The same search refuses a list or an array that a parent changes between two children, a mistake that `check` passes. Any change after a spawn would also refuse caches in objects that children share.
+## The first tasks from the root
+
+Complete subtrees never include the root of a large tree, so state that only the root read was missed. Both sides now also run a prefix of the tree, with the children in the opposite order, and compare what it adds and
+how many children it has. That is the second option above, with its defect: a pivot from a set gives another prefix. So a difference counts only if twelve further processes with other hash seeds agree with the node.
+Sets of instances are ordered by the low bits of addresses, which address randomization leaves alone, so those processes also scatter their heaps. They start only after a difference.
+
+The same prefix answers two more questions. Run twice in one process, it shows a result that depends on earlier tasks. Run without copies, it shows one that depends on an identity. The second is refused only if
+running the children at once and after their parent agree. Otherwise the program reuses a buffer, and the copies are what it needs.
 
 ## The fork
 
@@ -35,4 +42,4 @@ thread counts to 1. The child's inherited descriptors are made unusable, since a
 At a load average of 45, a run of one task took 0.46 to 0.58 s instead of 0.31 to 0.42 s, and one of 32,767 tasks 0.52 to 0.66 s instead of 0.32 to 0.46 s. With pymatgen, NetworkX and Numba it adds 0.5 to 1.7 s, for the imports
 and the compilation. Tasks with side effects now also repeat in a run without faults.
 
-It is a sample. State that only late tasks read, or only the tasks above the subtrees, is still missed, and remains a known issue.
+It is a sample. State that only late tasks read is still missed, and remains a known issue.

@@ -49,7 +49,8 @@ A task may change such an object in place, as a board, or the object may hold a 
 | A reference and the state; the receiver assigns the fields that differ | Built first. It overwrote the receiver's scratch space: after `self.spins = self.lattice.spins`, 96,523 for 523,776. Updating containers in place would still split a memo from its index. |
 | **A reference and the state; the receiver's own object if it has that state, else a copy** | Chosen. It changes nothing in the receiver. A copy gets the equality and the hash of its original, through methods that are added to its class. |
 
-`is` on such a copy is still false, and a write through it does not reach the search. That remains a known issue. The root is restored in the same way before it is repeated.
+`is` on such a copy is still false, and a write through it does not reach the search. The root is restored in the same way before it is repeated.
+The sender now makes that decision, at the spawn: see [tasks by value](python-tasks-by-value.md).
 
 ## The order of sets
 

@@ -40,7 +40,7 @@ Replicas combine results and objects without an interpreter, so those are C++ va
 | **Pickle the script's definitions by value, and import the rest** | One mechanism. What cannot be pickled must be created in the worker. |
 
 cloudpickle 2.2 needed four repairs, each found by a test or by reading: `functools.cache` is pickled by reference, `cached_property` holds a lock, a class loses its `__qualname__`, and a
-dataclass loses its `fields()`. The last would have made all its instances one key.
+dataclass loses its `fields()`. The last would have made all its instances one key. The package has since got [its own pickles of classes](python-transfer.md).
 
 Two pickles of a script differ, by random class ids and the order of sets. So a job keeps its first, and a later call is compared with it by a digest without those and without line numbers. Imported
 modules are compared by the hash of their file, when a node imports them. Versions would miss an edited package, and a list of files would refuse nodes for modules that they never use.

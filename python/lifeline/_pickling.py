@@ -214,7 +214,7 @@ def dump_in_stages(value: Any, make_pickler: Callable[[Any], Pickler], file: Any
 
 
 def reduce_unseeded_generators(seeds_random: bool) -> dict[int, Any]:
-    """Return reductions by id. After `from random import random`, copies would repeat each other's numbers."""
+    """Return reductions by id. After `from random import random`, copies would repeat the same numbers."""
     names = [] if seeds_random else [("random", "_inst")]
     if "numpy.random" in sys.modules and sys.modules["numpy.random"].mtrand._rand._bit_generator._seed_seq:
         names.append(("numpy.random.mtrand", "_rand"))
