@@ -226,4 +226,4 @@ def test_result_that_a_late_task_keeps_in_the_search_is_refused():
     search = Late()
     with contextlib.suppress(lifeline.InputError):
         lifeline.run(search, workers=1)
-        assert_promise(search.histogram == {0: 1}, "the entry is lost")
+        assert_promise(search.histogram == {0: 1}, "the entry is lost", search.histogram == {})
