@@ -14,14 +14,13 @@ Spins flip_spins(Spins spins) {
 }
 
 /// A target and an objective limit apply to the sum over all components, so a round ignores them. Each round
-/// gets an equal part of a gap, unless that could hide a state within the objective limit. The parts of a
-/// relative gap add up, because no energy of an incumbent is positive. The incumbent of an earlier round can
-/// take one entry of a list.
+/// gets at least an equal part of a gap, unless that could hide a state within the objective limit. The parts
+/// of a relative gap add up, because no energy of an incumbent is positive. The incumbent of an earlier round
+/// can take one entry of a list.
 Options make_round_options(const Options& options, std::ptrdiff_t round_count) {
   const auto divide_gap = [&]<typename Gap>(std::optional<Gap> gap) {
-    return gap && !options.objective_limit
-               ? std::optional(*gap / static_cast<Gap>(std::max<std::ptrdiff_t>(round_count, 1)))
-               : std::nullopt;
+    const auto divisor = static_cast<Gap>(std::max<std::ptrdiff_t>(round_count, 1));
+    return gap ? std::optional<Gap>(options.objective_limit ? 0 : *gap / divisor) : std::nullopt;
   };
   const auto add_entry = [](std::uint32_t count) { return std::max(count, count + 1); };
   return {.window = options.window,
@@ -155,8 +154,11 @@ ComponentSearch::ComponentSearch(const Instance& instance, BranchAndBound round_
 
 void ComponentSearch::Round::encode(lifeline::Encoder& encoder) const {
   encoder.write(std::tie(component_index, solutions));
-  if (slack != 0) {
+  if (slack != 0 || allowed_slack != 0) {
     encoder.write(slack);
+  }
+  if (allowed_slack != 0) {
+    encoder.write(allowed_slack);
   }
 }
 
@@ -164,6 +166,7 @@ void ComponentSearch::Round::decode(lifeline::Decoder& decoder) {
   decoder.read_into(component_index);
   decoder.read_into(solutions);
   slack = decoder.get_remainder().empty() ? 0 : decoder.read<Energy>();
+  allowed_slack = decoder.get_remainder().empty() ? 0 : decoder.read<Energy>();
 }
 
 std::optional<std::uint32_t> ComponentSearch::find_searched_component(std::size_t index) const {
@@ -175,9 +178,34 @@ std::optional<std::uint32_t> ComponentSearch::find_searched_component(std::size_
   return std::nullopt;
 }
 
+Energy ComponentSearch::compute_later_slack(const Round& round) const {
+  Energy slack = 0;
+  const Spins& base_spins = round.solutions.front().witness;
+  for (auto index = find_searched_component(round.component_index + 1); index;
+       index = find_searched_component(*index + 1)) {
+    const Component& component = get_space().get_components()[*index];
+    slack += component.instance.compute_energy(component.extract_values(base_spins)) -
+             component_bounds_.get()[*index];
+  }
+  return slack;
+}
+
+// No later round leaves more slack than its root has, and a lower energy only widens a relative gap.
+ComponentSearch::Round ComponentSearch::allot_gap(Round round) const {
+  const Energy energy = round.solutions.front().value;
+  if (options_.has_gap() && energy <= options_.objective_limit.value_or(energy)) {
+    const Options gaps{.gap = options_.gap, .absolute_gap = options_.absolute_gap};
+    const auto threshold =
+        lifeline::detail::PruningRule<Energy, ComponentSpace::goal>{gaps}.get_threshold(energy, {});
+    const Energy gap_end = std::max(threshold ? *threshold + 1 : -max_total_strength, -max_total_strength);
+    round.allowed_slack = std::max<Energy>(0, energy - gap_end - round.slack - compute_later_slack(round));
+  }
+  return round;
+}
+
 ComponentSearch::Round ComponentSearch::make_first_round() const {
-  return {find_searched_component(0).value_or(0),
-          {get_space().make_base_solution(reporter_.get_given_solution())}};
+  return allot_gap({find_searched_component(0).value_or(0),
+                    {get_space().make_base_solution(reporter_.get_given_solution())}});
 }
 
 std::optional<ComponentSearch::Round> ComponentSearch::make_next_round(const Round& round,
@@ -187,7 +215,8 @@ std::optional<ComponentSearch::Round> ComponentSearch::make_next_round(const Rou
   if (!component_index || (options_.target && solutions.begin()->value <= *options_.target)) {
     return std::nullopt;
   }
-  return Round{*component_index, {solutions.begin(), solutions.end()}, round.slack + compute_slack(result)};
+  return allot_gap(
+      {*component_index, {solutions.begin(), solutions.end()}, round.slack + compute_slack(result)});
 }
 
 ComponentSearch::Bag ComponentSearch::make_root_bag(const Round& round) const {
@@ -250,14 +279,7 @@ lifeline::detail::SearchProgress ComponentSearch::report_progress(
   const auto round_bound = result.get_proven_bound(
       {options_.target ? lifeline::detail::BoundRank::unbounded : bounds.pending_bound});
   if (round_bound != lifeline::detail::BoundRank::unbounded && !result.solutions.empty()) {
-    Energy bound = Energies::get_value(round_bound) - round.slack;
-    const Spins& base_spins = round.solutions.front().witness;
-    for (auto index = find_searched_component(round.component_index + 1); index;
-         index = find_searched_component(*index + 1)) {
-      const Component& component = get_space().get_components()[*index];
-      bound -= component.instance.compute_energy(component.extract_values(base_spins)) -
-               component_bounds_.get()[*index];
-    }
+    const Energy bound = Energies::get_value(round_bound) - round.slack - compute_later_slack(round);
     bounds.known_bound = std::max(bounds.known_bound, Energies::get_rank(bound));
   }
   return reporter_.format_progress(select_reported_solutions(round, result), bounds.known_bound);

@@ -84,7 +84,10 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
     /// The most by which those components can be above their ground states, because of a gap.
     Energy slack = 0;
 
-    /// Stored rounds have no `slack` unless it is positive.
+    /// For the skeleton: with this slack of the round's component, the total bound meets the gap.
+    Energy allowed_slack = 0;
+
+    /// Stored rounds end before the slacks that are 0.
     void encode(lifeline::Encoder& encoder) const;
     void decode(lifeline::Decoder& decoder);
   };
@@ -113,6 +116,10 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
 
   /// Returns the first component from `index` on that needs a search.
   [[nodiscard]] std::optional<std::uint32_t> find_searched_component(std::size_t index) const;
+  /// Returns the most by which the components after that of `round` are above their ground states.
+  [[nodiscard]] Energy compute_later_slack(const Round& round) const;
+  /// Returns `round` with its `allowed_slack`.
+  [[nodiscard]] Round allot_gap(Round round) const;
   /// Returns the best combinations of the round's solutions with the component's states in `result`.
   [[nodiscard]] Result merge_solutions(const Round& round, const Result& result) const;
 

@@ -11,6 +11,8 @@ struct PruningRule {
   using Values = Objective<Value, SearchGoal>;
 
   const BranchAndBoundOptions<Value>& options;
+  /// An absolute gap that a search with a gap and with rounds allows its current round.
+  Value round_gap{};
 
   /// Returns the worst value that is still of interest, or nothing if the search can stop. `last_value` is
   /// that of the last solution of a full list.
@@ -52,7 +54,7 @@ struct PruningRule {
       // Beyond 0 the relative gap exceeds 1, but then returns to it, which would mislead the bisection.
       const bool has_opposite_sign = std::min(value, bound) < Value{} && std::max(value, bound) > Value{};
       return (options.gap && !has_opposite_sign && compute_gap(value, bound) <= *options.gap) ||
-             (options.absolute_gap && distance <= *options.absolute_gap);
+             (options.absolute_gap && distance <= *options.absolute_gap) || distance <= round_gap;
     };
     return is_finite(value) ? Values::find_best_value(value, is_within_gap) : value;
   }

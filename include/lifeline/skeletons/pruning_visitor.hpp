@@ -3,6 +3,7 @@
 
 #include "lifeline/skeletons/initial_solution.hpp"
 #include "lifeline/skeletons/probe_policy.hpp"
+#include "lifeline/skeletons/pruning_rule.hpp"
 #include "lifeline/skeletons/shared_solution_list.hpp"
 
 namespace lifeline::detail {
@@ -186,7 +187,11 @@ class PruningVisitor {
       last_value = get_list().get_last_value();
     }
     value_to_beat_ = best_value_.value.value_or(Values::get_worst_value());
-    threshold_ = search_.get_pruning_rule().get_threshold(best_value_.value, last_value);
+    PruningRule<Value, Space::goal> rule = search_.get_pruning_rule();
+    if constexpr (requires { context_.get_round().allowed_slack; }) {
+      rule.round_gap = context_.get_round().allowed_slack;
+    }
+    threshold_ = rule.get_threshold(best_value_.value, last_value);
     record_pruned_bound();
     if (search_.options_.has_gap() && excludes_bag()) {
       threshold_.reset();

@@ -1,4 +1,3 @@
-#include "../known_issue.hpp"
 #include "ising/elimination.hpp"
 #include "ising/problem.hpp"
 #include "solver_checks.hpp"
@@ -267,22 +266,45 @@ TEST(Ising, RefusesTooManyInterconnectedSpins) {
   EXPECT_THROW(problem.validate(), lifeline::InputError);
 }
 
+/// Runs at most `task_limit` tasks of `round`, with a new incumbent.
+lifeline::testing::SearchOutcome<ComponentSearch> run_round(const ComponentSearch& search,
+                                                            const ComponentSearch::Round& round,
+                                                            std::uint64_t task_limit) {
+  lifeline::testing::SearchOutcome<ComponentSearch> outcome;
+  const std::atomic<std::uint32_t> signal = 0;
+  lifeline::BagContext<ComponentSearch> context({.signal = &signal, .task_limit = task_limit}, outcome.result,
+                                                round, outcome.service.get(), nullptr, nullptr,
+                                                &outcome.bound_state);
+  outcome.task_count = search.make_root_bag(round).process(search, context);
+  return outcome;
+}
+
 TEST(Ising, SearchOfComponentsStopsOnceTheirTotalBoundMeetsTheGap) {
-  const Instance instance = join_instances({generate_instance(60, 1, 0), generate_instance(27, 1, 5)});
-  const auto run_first_round = [](const ComponentSearch& search, std::uint64_t task_limit) {
-    lifeline::testing::SearchOutcome<ComponentSearch> outcome;
-    auto bag = search.make_root_bag(search.make_first_round());
-    lifeline::testing::process_bag(search, bag, task_limit, outcome);
-    return outcome;
-  };
+  const Instance instance = join_instances(
+      {generate_instance(44, 1, 0), generate_instance(27, 1, 5), generate_instance(28, 1, 10)});
   const ComponentSearch exact_search(instance, {}, Convention::plus);
+  const Energy optimum = std::get<Energy>(std::get<OptimumReport>(solve_components(exact_search, 0)).optimum);
+  const ComponentSearch::Round first_round = exact_search.make_first_round();
   const double root_gap = std::stod(
-      exact_search
-          .report_progress(exact_search.make_first_round(), run_first_round(exact_search, 1).result, {})
-          .gap);
-  const ComponentSearch search(instance, {.gap = 1.01 * root_gap}, Convention::plus);
-  lifeline::detail::expect_known_issue(run_first_round(search, 10).task_count > 1,
-                                       "each component must meet an equal part of the gap");
+      exact_search.report_progress(first_round, run_round(exact_search, first_round, 1).result, {}).gap);
+  for (const std::optional<Energy> limit : {std::optional<Energy>(), std::optional<Energy>(0)}) {
+    for (const double factor : {0.3, 0.6, 0.8, 0.95, 1.001, 3.0}) {
+      const ComponentSearch search(instance, {.gap = factor * root_gap, .objective_limit = limit},
+                                   Convention::plus);
+      std::optional<GapReport> report;
+      for (ComponentSearch::Round round = search.make_first_round(); !report;) {
+        const auto outcome = run_round(search, round, UINT64_MAX);
+        EXPECT_TRUE(factor < 1 || outcome.task_count == 1) << factor;
+        if (const auto next_round = search.make_next_round(round, outcome.result)) {
+          round = lifeline::detail::decode<ComponentSearch::Round>(lifeline::detail::encode(*next_round));
+        } else {
+          report = std::get<GapReport>(search.report(round, outcome.result));
+        }
+      }
+      EXPECT_LE(report->gap, factor * root_gap);
+      EXPECT_LE(std::get<Energy>(report->proven_bound), optimum);
+    }
+  }
 }
 
 Spins find_deterministic_witness(const Instance& instance, unsigned seed) {
