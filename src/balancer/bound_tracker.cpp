@@ -206,10 +206,11 @@ void BoundTracker::on_wave_complete(const Query& query, const Summary& summary) 
   if (summary.shard_count != context_.get_view().count_task_shards() || !phase) {
     return;
   }
-  query.is_second_wave
-      ? start_report(*phase, summary)
-      : wave_.start_wave(
-            {.is_second_wave = true, .reported_epoch = reported_epoch_, .stored_result = stored_result_});
+  query.is_second_wave ? start_report(*phase, summary)
+                       : wave_.start_wave({.is_second_wave = true,
+                                           .reported_epoch = reported_epoch_,
+                                           .stored_result = stored_result_,
+                                           .result_size = result_size_});
 }
 
 void BoundTracker::start_report(const Phase& phase, const Summary& summary) {

@@ -18,9 +18,9 @@ class BoundTracker {
  public:
   struct Query {
     bool is_second_wave;
-    Epoch reported_epoch;           ///< That of the initiator's latest report.
-    SharedBytes stored_result;      ///< See set_stored_result().
-    std::uint64_t result_size = 0;  ///< In the initiator's latest second wave.
+    Epoch reported_epoch;       ///< That of the initiator's latest report.
+    SharedBytes stored_result;  ///< See set_stored_result().
+    std::uint64_t result_size;  ///< In the initiator's latest second wave.
   };
 
   struct Summary {

@@ -86,7 +86,7 @@ void TerminationDetector::poll_waves() {
   }
   if (must_ask_root_) {
     if (!wave_.is_running()) {
-      wave_.start_wave({.collects_results = true, .asks_only_root = true});
+      wave_.start_wave({.collects_results = true, .asks_only_root = true, .is_last = false});
     }
     return;
   }

@@ -19,7 +19,7 @@ class TerminationDetector {
   struct Query {
     bool collects_results;
     bool asks_only_root;
-    bool is_last = false;  ///< The previous counters have shown that no task remains.
+    bool is_last;  ///< The previous counters have shown that no task remains.
   };
   using Summary = IdleSummary;
   static constexpr MessageType request_type = MessageType::wave_request;
