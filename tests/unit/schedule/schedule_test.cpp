@@ -45,7 +45,10 @@ TEST(Schedule, IgnoresCaseCommentsAndLineEndings) {
 
 TEST(Schedule, CommentEndsAtEachKindOfLineEnd) {
   for (const std::string end : {"\n", "\r\n", "\r"}) {
-    const std::string text = "seed 4  # note" + end + "1s join 1" + end + end + "2s leave 2" + end;
+    std::string text;
+    for (const char* line : {"seed 4  # note", "1s join 1", "", "2s leave 2"}) {
+      text.append(line).append(end);
+    }
     EXPECT_EQ(expand_text(text, 8), expand_text("seed 4\n1s join 1\n2s leave 2", 8));
     EXPECT_THAT([&] { parse_schedule(text + "x"); }, ThrowsMessage<ScheduleError>(HasSubstr("line 5:")));
   }
