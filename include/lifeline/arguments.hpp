@@ -130,7 +130,7 @@ class Arguments {
 
  private:
   template <typename Target>
-  void add_target(std::string name, std::string help, Target& target, auto parse_value) {
+  void add_target(std::string name, std::string help, Target& target, const auto& parse_value) {
     add_parser(std::move(name), std::move(help), [&target, parse_value](std::string_view text) {
       detail::check_argument_target(&target);
       target = parse_value(text);

@@ -12,17 +12,19 @@ namespace {
 struct Reservation {
   std::atomic<pid_t> pid = 0;
   std::atomic<void (*)(int)> handler = nullptr;
-  std::atomic<void (*)(int, siginfo_t*, void*)> information_handler = nullptr;
+  std::atomic<InformationHandler> information_handler = nullptr;
+  std::atomic<InformationHandler> runtime_handler = nullptr;
 };
 
 constinit std::array<Reservation, NSIG> reservations;
 
 }  // namespace
 
-void reserve_signal(int signal_number) {
+void reserve_signal(int signal_number, InformationHandler runtime_handler) {
   Reservation& reservation = reservations[signal_number];
   reservation.handler = SIG_DFL;
-  reservation.information_handler = nullptr;
+  reservation.information_handler = runtime_handler;
+  reservation.runtime_handler = runtime_handler;
   reservation.pid = ::getpid();
 }
 
@@ -57,7 +59,8 @@ bool forward_own_signal(int signal_number, siginfo_t* information, void* context
   const bool is_own = information != nullptr && information->si_pid == ::getpid() &&
                       (information->si_code == SI_USER || information->si_code == SI_TKILL);
   struct sigaction action{};
-  if (!is_own || !exchange_reserved_action(signal_number, nullptr, &action) || action.sa_handler == SIG_DFL) {
+  if (!is_own || !exchange_reserved_action(signal_number, nullptr, &action) || action.sa_handler == SIG_DFL ||
+      action.sa_sigaction == reservations[signal_number].runtime_handler) {
     return false;
   }
   if ((action.sa_flags & SA_SIGINFO) != 0) {

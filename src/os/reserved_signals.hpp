@@ -8,8 +8,11 @@
 
 namespace lifeline::detail {
 
-/// Reserves the signal in this process, but not in its children.
-void reserve_signal(int signal_number);
+using InformationHandler = void (*)(int, siginfo_t*, void*);
+
+/// Reserves the signal in this process, but not in its children. User code sees `runtime_handler` as its
+/// first action, and can restore that.
+void reserve_signal(int signal_number, InformationHandler runtime_handler);
 void release_signal(int signal_number);
 
 /// Stands for sigaction() and returns true if the signal is reserved.

@@ -91,13 +91,15 @@ void on_signal(int signal_number) {
   errno = saved_errno;
 }
 
+void dispatch_signal(int signal_number, siginfo_t* information, void* context) {
+  if (!forward_own_signal(signal_number, information, context)) {
+    on_signal(signal_number);
+  }
+}
+
 void install_handler(int signal_number) {
   struct sigaction action{};
-  action.sa_sigaction = [](int number, siginfo_t* info, void* context) {
-    if (!forward_own_signal(number, info, context)) {
-      on_signal(number);
-    }
-  };
+  action.sa_sigaction = dispatch_signal;
   action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NOCLDSTOP;
   replace_signal_action(signal_number, action);
   sigset_t signals;
@@ -166,7 +168,7 @@ void install_signal_handlers() {
   last_interrupt_time = Time::min();
   for (const int signal_number : list_handled_signals()) {
     install_handler(signal_number);
-    reserve_signal(signal_number);
+    reserve_signal(signal_number, dispatch_signal);
   }
   disarm_write_signals();
 }

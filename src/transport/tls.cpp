@@ -9,8 +9,8 @@
 namespace lifeline::detail {
 namespace {
 
-/// Sent in clear as the key's identity. A new version of the frame format must change it.
-constexpr BytesView protocol_name = "lifeline/3";
+/// Sent in clear as the key's identity. A new format of frames or of tools' messages must change it.
+constexpr BytesView protocol_name = "lifeline/4";
 
 [[noreturn]] void throw_tls_error() {
   const auto error = ERR_get_error();

@@ -99,7 +99,7 @@ def test_result_is_printed_once_and_no_directory_remains(cluster, monkeypatch, c
     ],
 )
 def test_bad_argument_is_named(cluster, command, expected_text):
-    write_file(cluster, "text", "some text\n")
+    write_file(cluster, "text", "some text that is long enough for a token\n")
     process = cluster.run_process(*command.split())
     process.assert_exit_code(2)
     assert expected_text in process.read_stderr()

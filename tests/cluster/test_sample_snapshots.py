@@ -11,7 +11,7 @@ from record_sample_snapshot import PROGRAM, has_every_feature
 from saved_job import Project
 from snapshot_format import read_snapshot
 
-ARCHIVE_NAMES = [f"version-{version}.tar.gz" for version in range(1, 5)]
+ARCHIVE_NAMES = [f"version-{version}.tar.gz" for version in range(1, 6)]
 LEAF_COUNT = 2000
 
 
@@ -95,6 +95,7 @@ def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster)
         ("3-replay", 1, False),
         ("3-marker", 1, True),
         ("4-logs", 2, False),
+        ("5-logs", 2, False),
     ],
 )
 def test_sample_keeps_the_stored_updates_of_clients(cluster, monkeypatch, sample, update_count, has_loss):
