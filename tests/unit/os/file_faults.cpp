@@ -6,6 +6,7 @@
 //   full-disk     each rename fails with ENOSPC, as does an overwrite of contacts.json with copy-on-write
 //   fail-NAME     each rename to NAME fails with ENOSPC, and each creation of a directory NAME with EIO
 //   stale-NAME    each listing of a directory NAME fails with ESTALE
+//   local-links   each hard link to another directory fails with EPERM, as on BeeGFS before 7.4
 #include <dirent.h>
 #include <dlfcn.h>
 #include <sys/stat.h>
@@ -71,6 +72,16 @@ extern "C" int mkdir(const char* path, mode_t mode) noexcept {
     return -1;
   }
   return find_next_function<int(const char*, mode_t)>("mkdir")(path, mode);
+}
+
+extern "C" int link(const char* source, const char* target) noexcept {
+  std::error_code error;
+  if (fs::exists(get_fault_path("local-links")) &&
+      !fs::equivalent(fs::absolute(source).parent_path(), fs::absolute(target).parent_path(), error)) {
+    errno = EPERM;
+    return -1;
+  }
+  return find_next_function<int(const char*, const char*)>("link")(source, target);
 }
 
 extern "C" ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {

@@ -1,0 +1,240 @@
+"""Open bugs that delay an update or a result, or take too much CPU time or memory."""
+
+import collections
+import json
+import os
+import resource
+import time
+
+import numpy
+import pytest
+
+import lifeline
+from outages.known_issues.known_issue import (
+    HAS_TRIGGER,
+    assert_promise,
+    assert_time_promise,
+    mark_known_issue,
+)
+from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
+from support import Calls, wait_for_busy_members
+from test_known_failures import get_control_path, list_blocked_pids, wait_for_release
+
+MAX_ADD_LAG_S = 10
+MEMORY_LIMIT_MIB = 200
+SOLVER_SIZE_MIB = 70
+MAX_CPU_TIME_RATIO = 2
+
+
+def measure_run(search, **options):
+    """Return the result, and the CPU time of the job's processes in seconds."""
+    start_time_s = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+    result = lifeline.run(search, workers=1, compare_with_caller=False, **options).result
+    return result, resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - start_time_s
+
+
+class AddsBeforeLongTask(lifeline.Search):
+    add_count = 2000
+    accumulator = lifeline.Accumulator("count")
+
+    def make_root(self):
+        return 0
+
+    def execute(self, index, context):
+        if index < self.add_count:
+            self.accumulator.add(context, 1)
+        elif HAS_TRIGGER:
+            wait_for_release()
+        else:
+            get_control_path(f"worker-{os.getpid()}").touch()
+            time.sleep(0.1)
+        if index < self.add_count or not get_control_path("release").exists():
+            context.spawn(index + 1)
+        else:
+            context.add(1)
+
+
+@mark_known_issue("the bag of a worker process cannot be inspected in a long task", is_deterministic=False)
+def test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s(tmp_path):
+    search = AddsBeforeLongTask()
+    job = lifeline.submit(search, job_dir=tmp_path / "job", workers=1, compare_with_caller=False)
+    client = job.connect(is_monitor=True)
+    wait_until(list_blocked_pids, "the long task")
+    poll_condition(lambda: search.accumulator.read(client) == search.add_count, MAX_ADD_LAG_S)
+    count = search.accumulator.read(client)
+    get_control_path("release").touch()
+    assert job.wait(120).result == 1
+    assert_promise(count == search.add_count, f"the read has {count} adds", count < search.add_count)
+
+
+class UpdatesOnRequest(lifeline.Search):
+    """A chain of tasks. One lowers the register whenever the file `request` exists, and removes that."""
+
+    register = lifeline.Register("limit")
+
+    def make_root(self):
+        return 0
+
+    def execute(self, index, context):
+        time.sleep(0.01)
+        if get_control_path("request").exists():
+            self.register.update_min(context, 5)
+            get_control_path("request").unlink()
+        if get_control_path("release").exists():
+            context.add(1)
+        else:
+            context.spawn(index + 1)
+
+
+@mark_known_issue("a busy node confirms a task's update at every fifth checkpoint", is_deterministic=False)
+def test_write_after_the_update_of_a_task_takes_about_a_second(tmp_path):
+    search = UpdatesOnRequest()
+    job = lifeline.submit(search, job_dir=tmp_path / "job", workers=1, compare_with_caller=False)
+    wait_for_busy_members(job, 1)
+    client = job.connect()
+    search.register.create(client, 100)
+    durations_s = []
+    for index in range(2):
+        get_control_path("request").touch()
+        wait_until(lambda: not get_control_path("request").exists(), "the task's update")
+        value = 100 if HAS_TRIGGER else -index  # A repetition of the task would undo only a greater value.
+        start_time = time.monotonic()
+        search.register.write(client, value)
+        durations_s.append(time.monotonic() - start_time)
+        assert search.register.read(client) == value
+    get_control_path("release").touch()
+    assert job.wait(120).result == 1
+    assert_time_promise(min(durations_s), 2, DEFAULT_TIMEOUT_S, "the faster write")
+
+
+class Lookups(lifeline.Search):
+    """Each call of `make_worker` leaves a file, whose name has the pid of the node's template process."""
+
+    table = lifeline.Table("values")
+
+    def make_worker(self):
+        get_control_path(f"solver-{os.getppid()}-{os.getpid()}").touch()
+        process_count = len(list(get_control_path("").glob(f"solver-{os.getppid()}-*")))
+        # Further processes would only burden the machine, since the limit is exceeded by then.
+        return b"x" * (SOLVER_SIZE_MIB << 20) if process_count <= 3 else b""
+
+    def make_root(self):
+        return 1
+
+    def execute(self, task, worker, context):
+        context.add(self.table.get_or_insert(context, task, 1) if HAS_TRIGGER else 1)
+        if task < 512:
+            context.spawn(2 * task)
+            context.spawn(2 * task + 1)
+
+
+@pytest.fixture(name="memory_limit_mib")
+def limit_resident_memory():
+    """Nodes inherit and respect RLIMIT_RSS, which the kernel does not enforce."""
+    limits = resource.getrlimit(resource.RLIMIT_RSS)
+    resource.setrlimit(resource.RLIMIT_RSS, (MEMORY_LIMIT_MIB << 20, limits[1]))
+    yield MEMORY_LIMIT_MIB
+    resource.setrlimit(resource.RLIMIT_RSS, limits)
+
+
+@mark_known_issue("no limit of spare threads counts their worker processes", is_deterministic=False)
+def test_spare_worker_processes_stay_within_the_memory_limit(tmp_path, memory_limit_mib):
+    """A control group would kill them. They also use up the reserve under a limit of process ids."""
+    assert lifeline.run(Lookups(), nodes=3, workers=1, compare_with_caller=False).result == 1023
+    process_counts = collections.Counter(path.name.split("-")[1] for path in tmp_path.glob("solver-*"))
+    process_count = max(process_counts.values())
+    message = f"a node with one worker has made {process_count} solvers of {SOLVER_SIZE_MIB} MiB"
+    assert_promise(process_count * SOLVER_SIZE_MIB <= memory_limit_mib, message, has_known_symptom=True)
+
+
+class Histogram(lifeline.Search):
+    """A chain of tasks, the first of which fills the bins. It ends once the file `end_name` exists."""
+
+    def __init__(self, bin_count, end_name):
+        self.bin_count, self.end_name = bin_count, end_name
+
+    def make_root(self):
+        return 0
+
+    def execute(self, index, context):
+        time.sleep(0.01)
+        if index == 0:
+            context.add(numpy.full(self.bin_count, 2**60))
+        get_control_path(f"started-{self.end_name}").touch()
+        if not get_control_path(self.end_name).exists():
+            context.spawn(index + 1)
+
+    def report(self, result):
+        return len(result)
+
+
+@mark_known_issue("partial results of earlier instances fill each report of 4 MiB", is_deterministic=False)
+def test_small_instance_gets_its_line_while_large_ones_run(tmp_path):
+    bin_count = 300_000 if HAS_TRIGGER else 10
+    searches = [Histogram(bin_count, "large"), Histogram(bin_count, "large"), Histogram(1, "small")]
+    job = lifeline.submit(searches, job_dir=tmp_path / "job", workers=3, compare_with_caller=False)
+    lines_path = job.directory / "instances.jsonl"
+    poll_condition(lambda: len(list(tmp_path.glob("started-*"))) == 2, 10)
+    time.sleep(2)  # Each instance passes a checkpoint.
+    get_control_path("small").touch()
+    has_line = poll_condition(lambda: lines_path.exists() and lines_path.read_text().endswith("\n"), 5)
+    get_control_path("large").touch()
+    assert [instance.result for instance in job.wait(120).result.instances] == [bin_count, bin_count, 1]
+    assert {json.loads(line)["index"] for line in lines_path.read_text().splitlines()} == {0, 1, 2}
+    assert_promise(has_line, "the small instance has no line 5 s after its end", has_known_symptom=True)
+
+
+class Subsets(lifeline.BranchAndBound):
+    """Each subset of the items is a solution."""
+
+    value_type = int
+    item_count = 10
+
+    def make_root(self):
+        return 0
+
+    def make_children(self, items):
+        return [items | 1 << index for index in range(items.bit_length(), self.item_count)]
+
+    def get_bound(self, items):
+        return 0
+
+    def get_value(self, items):
+        return (items + 1) * 2654435761 % 2**32
+
+    def get_witness(self, items):
+        return f"{items:0400}"
+
+
+class KeyedSubsets(Subsets):
+    def get_key(self, items):
+        return items
+
+
+@mark_known_issue("a search with keys proposes its whole list for each new solution", is_deterministic=False)
+def test_list_of_a_search_with_keys_takes_linear_time():
+    subset_count = 2**Subsets.item_count
+    _, reference_time_s = measure_run(KeyedSubsets(), best=2)
+    result, time_s = measure_run(KeyedSubsets() if HAS_TRIGGER else Subsets(), best=subset_count)
+    expected_values = sorted(map(Subsets().get_value, range(subset_count)))
+    assert [solution.value for solution in result.solutions] == expected_values
+    message = f"the long list takes {time_s:.1f} s of CPU time, and a short one {reference_time_s:.1f} s"
+    assert_promise(time_s <= MAX_CPU_TIME_RATIO * reference_time_s, message, has_known_symptom=True)
+
+
+TOP_ITEM_COUNT = 45_000
+
+
+def add_items(uses_top_k, context):
+    for index in range(TOP_ITEM_COUNT):
+        item = index * 2654435761 % 1000003
+        context.add(lifeline.TopK(TOP_ITEM_COUNT, item) if uses_top_k else {item})
+
+
+@mark_known_issue("a merge of two TopK lists inserts each item into a vector", is_deterministic=False)
+def test_long_top_k_list_takes_about_as_long_as_a_set():
+    expected_items, reference_time_s = measure_run(Calls(add_items, [False]))
+    items, time_s = measure_run(Calls(add_items, [HAS_TRIGGER]))
+    assert len(items) == TOP_ITEM_COUNT and set(items) == expected_items
+    message = f"the list takes {time_s:.1f} s of CPU time, and a set {reference_time_s:.1f} s"
+    assert_promise(time_s <= MAX_CPU_TIME_RATIO * reference_time_s, message, has_known_symptom=True)
