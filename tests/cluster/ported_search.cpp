@@ -160,7 +160,7 @@ struct Problem {
 };
 
 /// Its first task builds a table from the problem.
-template <bool IsDeclared>
+template <bool IsConstant>
 struct LazyTable {
   using Task = int;
   using Result = long;
@@ -171,16 +171,17 @@ struct LazyTable {
   static Task make_root() { return 0; }
 
   void execute(Task /*task*/, lifeline::Context<LazyTable>& context) const {
-    static const std::vector<long> table{IsDeclared ? 1 : weight};
-    context.add(table.front() * (IsDeclared ? weight : 1));
+    static const std::vector<long> table{IsConstant ? 1 : weight};
+    context.add(table.front() * (IsConstant ? weight : 1));
   }
 };
 
-struct ConstantLazyTable {
+template <bool IsConstant>
+struct DeclaredLazyTable {
   long weight = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) { arguments.add("weight", "The result", weight); }
-  [[nodiscard]] LazyTable<true> make_search() const { return {weight}; }
+  [[nodiscard]] LazyTable<IsConstant> make_search() const { return {weight}; }
   [[nodiscard]] static auto get_derived_data() { return std::tie(); }
 };
 
@@ -223,7 +224,10 @@ int main(int argc, char** argv) {
     return lifeline::run_main<LazyTable<false>>(argc, argv);
   }
   if (form == "constant_lazy_table") {
-    return lifeline::run_main<ConstantLazyTable>(argc, argv);
+    return lifeline::run_main<DeclaredLazyTable<true>>(argc, argv);
+  }
+  if (form == "declared_lazy_table") {
+    return lifeline::run_main<DeclaredLazyTable<false>>(argc, argv);
   }
   if (form == "thread_local") {
     return lifeline::run_main<ThreadLocalProblem>(argc, argv);

@@ -1,5 +1,6 @@
 """Data of a node that differs from the job's, and that no fingerprint covers."""
 
+import json
 import shutil
 import signal
 
@@ -44,3 +45,13 @@ def test_accepted_build_with_other_derived_data_is_refused(cluster):
     weight_path.write_text("2" if HAS_TRIGGER else "1")
     result = wait_for_result_or_refusal(cluster, cluster.start_node())
     assert_promise(result in (None, 16), "the saved tasks have resumed with another weight", result == 32)
+
+
+@mark_known_issue("the declaration for `make_search` waives the check of the tasks", is_deterministic=True)
+def test_instances_with_a_declaration_share_no_table(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "declared_lazy_table" if HAS_TRIGGER else "constant_lazy_table")
+    (cluster.directory / "instances").write_text("2\n3\n")
+    process = cluster.run_process("ported-search", "sequential", "--json", "--instances", "instances")
+    if "has changed in a task" not in process.read_stderr():
+        results = [line["result"] for line in json.loads(process.read_stdout())["result"]["instances"]]
+        assert_promise(results == [2, 3], results, results == [2, 2])
