@@ -250,6 +250,11 @@ def set_state_and_attributes(value: Any, state_and_attributes: tuple[Any, Any, A
     set_attributes(value, attributes)
 
 
+def alias_namespace(value: Any, _state: Any) -> None:
+    """For a dict whose items are its attributes."""
+    object.__setattr__(value, "__dict__", value)
+
+
 def make_cached_function(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
@@ -294,6 +299,8 @@ def reduce_object(value: Any, protocol: int, omitted_names: Iterable[str] = ()) 
     if isinstance(reduction, str):
         return reduction
     function, arguments, state, elements, entries, setter = (*reduction, None, None, None, None)[:6]
+    if attributes and isinstance(value, dict) and getattr(value, "__dict__", None) is value:
+        return function, arguments, (), elements, entries, alias_namespace
     if traits.has_private_library_state:
         attributes = {name: part for name, part in attributes.items() if not name.startswith("_")}
     if attributes and not issubclass(type(value), (enum.Enum, ModuleType)):

@@ -47,11 +47,17 @@ def list_parts(value: Any) -> dict[Step, Any]:
     return parts
 
 
+def is_anonymous_class(value: Any) -> bool:
+    """Whether `value` is a class of a module that its name does not find, as one from a factory."""
+    is_module_class = issubclass(type(value), type) and value.__module__ != "__main__"
+    return is_module_class and is_user_class(value) and not is_importable(value)
+
+
 def is_named_object(value: Any) -> bool:
     """Whether a pickle keeps its identity without a reference. A function of the script is in the search."""
     if type(value) is FunctionType:
         return is_importable(value) or value.__globals__.get("__name__") == "__main__"
-    return issubclass(type(value), SCALAR_TYPES + NAMED_TYPES)
+    return issubclass(type(value), SCALAR_TYPES + NAMED_TYPES) and not is_anonymous_class(value)
 
 
 def index_objects(
@@ -109,7 +115,7 @@ def has_identity(value: Any) -> bool:
     """Whether a task can tell `value` from a copy, by a change or by the documented use of `is`."""
     kind = type(value)
     if kind in (tuple, frozenset, MethodType) or issubclass(kind, SCALAR_TYPES + NAMED_TYPES):
-        return is_user_class(kind) and not issubclass(kind, NAMED_TYPES)
+        return is_anonymous_class(value) if issubclass(kind, NAMED_TYPES) else is_user_class(kind)
     if kind is dict:
         return "__builtins__" not in value  # It would be the globals of a function.
     if kind is FunctionType:
