@@ -252,15 +252,22 @@ class Job:
             raise make_job_exception(document.error, self._files.python_path)
         return document
 
+    def _has_started(self) -> bool:
+        return any(self.directory.glob("run-*"))
+
     def _get_suspended_status(self) -> Document:
-        return Document(self.get_status(), result=None, job_dir=self.directory)
+        """The time limit can expire while the nodes load the search, and then the job has no status."""
+        initial_status = dict(state="suspended", task_count=0, nodes=[], cause="no node had started yet")
+        status = self.get_status() if self._has_started() else initial_status
+        return Document(status, result=None, job_dir=self.directory)
 
     def _poll_for_end(self) -> Iterator[Document | None]:
         """Yield None until the job has a result, or has stopped without a submitter that would resume it."""
         status_time = 0.0
         while (state := self._read_state()).result is None:
             if time.monotonic() >= status_time and not has_submitter(self._files.python_path):
-                if next(self.watch()).state == "suspended":
+                is_local_call = self._call is not None and self._call.subcommand == "run"
+                if (is_local_call and not self._has_started()) or next(self.watch()).state == "suspended":
                     yield self._get_suspended_status()
                 status_time = time.monotonic() + STATUS_POLL_INTERVAL_S
             yield None
