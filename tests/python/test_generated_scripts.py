@@ -36,6 +36,20 @@ def test_generated_script_matches_plain_recursion(seed, tmp_path):
 
 
 @pytest.mark.parametrize(
+    "plan",
+    [
+        Plan(DEFAULT_CHOICES, ("set_subclass",), {}),
+        Plan(DEFAULT_CHOICES, ("attribute_dict",), {}),
+        Plan({**DEFAULT_CHOICES, "state": "classes"}, ("constant",), {"state": "module"}),
+    ],
+    ids=str,
+)
+def test_reduced_script_is_exact(plan, tmp_path):
+    outcome = check_plan(plan, tmp_path / "script", PACKAGE_DIRECTORY)
+    assert outcome.verdict == "exact", outcome
+
+
+@pytest.mark.parametrize(
     "defect, symptom",
     [(STALE_RESULT, "edited run: wrong answer"), (UNEXPECTED_REFUSAL, "first run: TypeError")],
     ids=["stale_result", "unexpected_refusal"],

@@ -155,7 +155,7 @@ DATA_INPUTS = {
     "set_subclass": Fragment(
         "return len(self.cluster) * self.cluster.charge",
         "class Cluster(frozenset):\n    charge = 1",
-        "self.cluster = $M.Cluster('ab')\nself.cluster.charge = $K",
+        "self.cluster = $M.Cluster('abcdefgh')\nself.cluster.charge = $K",
     ),
     "defaultdict_subclass": Fragment(
         "return self.histogram.bin_width",

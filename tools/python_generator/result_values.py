@@ -11,8 +11,7 @@ KEYS = {
     "large_integers": Fragment("2**64 + number // 2 if number % 2 else [int, float][variant % 2](2**number)"),
     "adjacent_floats": Fragment("1 + number * 2.0**-52"),
     "long_double": Fragment("1 + np.longdouble(number) / 2**60", refusal="longdouble|float128"),
-    "fraction": Fragment("number // 4 if number % 4 == 0 and variant % 2 else Fraction(number, 4)"),
-    "fraction_and_float": Fragment("number / 4 if variant % 2 else Fraction(number, 4)", refusal="Fraction"),
+    "fraction": Fragment("number / 4 if variant % 2 else Fraction(number, 4)", refusal="Fraction"),
     "decimal": Fragment("Decimal(str(number) + ['', '.0', '.00'][variant % 3])", refusal="Decimal"),
     "complex": Fragment("complex(number, 0) if variant % 2 else number", refusal="complex"),
     "strings": Fragment("[str, np.str_][variant % 2]('é$\\U0001f600' + str(number))"),
@@ -172,7 +171,7 @@ ADDENDS = {
     "scalar_array": Fragment("np.array(rank)"),
     "overflowing_array": Fragment("np.array([2**62 + rank])", refusal="(?i)overflow|int64"),
     "object_array": Fragment("np.array([2**70 + rank, 1])", refusal="object|ndarray"),
-    "complex_array": Fragment("np.array([rank + 1j])", refusal="complex"),
+    "complex_array": Fragment("np.array([rank + 1j])", refusal="complex|ndarray"),
     "reused_array": Fragment(
         "self.buffer.fill(rank) or self.buffer", attributes="self.buffer = np.zeros(3, int)"
     ),
@@ -187,7 +186,7 @@ DRAWS = {
     "module_generator": Fragment(
         "$M.GENERATOR.random()",
         "GENERATOR = np.random.default_rng()",
-        refusal="GENERATOR",
+        refusal="GENERATOR|which tasks a worker has run before",
         is_repeatable=False,
         needs_module=True,
     ),
@@ -202,6 +201,6 @@ OBJECTIVES = {
     "numpy_integer": (Fragment("np.int64(-(2**60) + rank)"), "int"),
     "rounded_integer": (Fragment("2**60 + rank", refusal="value_type|round|exact"), "float"),
     "rounded_numpy_integer": (Fragment("np.int64(2**60 + rank)", refusal="value_type|round|exact"), "float"),
-    "rounded_fraction": (Fragment("1 + Fraction(rank, 2**80)", refusal="Fraction|round|exact"), "float"),
+    "fraction": (Fragment("Fraction(rank, 8)"), "float"),
     "float_as_integer": (Fragment("np.float32(rank / 8)", refusal="value_type|integer|float"), "int"),
 }

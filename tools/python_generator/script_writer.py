@@ -34,7 +34,8 @@ LOCATIONS = {
 CALLS = {
     "run": "document = lifeline.run(search, OPTIONS)",
     "submit": "document = lifeline.submit(search, OPTIONS).wait()",
-    "reopen": "lifeline.submit(search, OPTIONS).wait()\ndocument = lifeline.Job('job').wait()",
+    "reopen": "document = lifeline.submit(search, OPTIONS).wait()\n"
+    "document = lifeline.Job('job').wait() if document.state == 'finished' else document",
     "instances": "document = lifeline.run([search, Problem(offset=1)], OPTIONS)",
     "thread": "with concurrent.futures.ThreadPoolExecutor() as pool:\n"
     "    document = pool.submit(lifeline.run, search, OPTIONS).result()",
@@ -152,7 +153,7 @@ DEFAULT_CHOICES = {
 
 def draw_compatible_kind(role: str, generator: random.Random) -> str:
     """Return a kind of search that uses the fragment of `role`."""
-    kinds = {"objective": ["minimization", "maximization"], "key": ["search", "unique"]}
+    kinds = {"objective": ["minimization", "maximization"], "key": ["search", "unique", "unique_count"]}
     return generator.choice(kinds.get(role, ["search", "enumeration"]))
 
 
@@ -171,7 +172,10 @@ def draw_plan(seed: int) -> Plan:
         choices[role] = name
         if role != "kind":
             choices["kind"] = draw_compatible_kind(role, generator)
-    if choices["call"] == "instances" and choices["kind"] in ("rounds", "changing_set_up", "accumulator"):
+    if choices["kind"] == "accumulator" and INPUTS[first_input].refusal:
+        choices["kind"] = "search"  # The comparison with the caller omits tasks that use shared objects.
+    kind = KINDS[choices["kind"]]
+    if choices["call"] == "instances" and (kind.merges_paths or re.search("set_up|Accumulator", kind.body)):
         choices["call"] = "run"
     locations = {
         role: generator.choice(["script", "script", "module", "star_import", "package"])

@@ -20,6 +20,7 @@ class Kind(Fragment):
 EXECUTE = "def execute(self, state, context):\n    context.add(self.make_addend(state))\n    CHILDREN\n"
 CHILDREN = "def make_children(self, state):\n    CHILDREN\n"
 VISIT = CHILDREN + "def visit(self, state):\n    return self.make_addend(state)\n"
+VISIT_RANK = CHILDREN + "def visit(self, state):\n    return self.get_rank(state)\n"
 GET_KEY = "def get_key(self, state):\n    return self.make_state_key(state)\n"
 WITNESS = CHILDREN + "def get_witness(self, state):\n    return self.make_item(self.get_rank(state))\n"
 FOLD = CHILDREN + "def get_initial_value(self, state):\n    return self.get_rank(state)\n"
@@ -74,6 +75,7 @@ KINDS = {
     "unique": Kind(
         EXECUTE, emit="context.spawn_unique(self.make_state_key(child), child)", merges_paths=True
     ),
+    "unique_count": make_skeleton("Enumeration", VISIT_RANK + GET_KEY, "result", merges_paths=True),
     "enumeration": make_skeleton("Enumeration", VISIT, Kind.answer),
     "keyed_enumeration": make_skeleton("Enumeration", VISIT + GET_KEY, Kind.answer, merges_paths=True),
     "fold": make_skeleton("Fold", FOLD + FINISH_VALUE, "result"),
