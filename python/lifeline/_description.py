@@ -382,7 +382,7 @@ def split_reduction(value: Any, reduction: Any) -> tuple[bytes, list[Part]]:
         attributes, arguments, state = list_attributes(value), arguments[:3], None
     elif setter is set_state_and_attributes:
         state, attributes = state[0], dict(sorted(state[2]))
-    if kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and function is kind:
+    if getattr(kind.__reduce__, "__objclass__", None) in (set, frozenset) and function is kind:
         arguments = tuple(map(frozenset, arguments))  # The order of the list depends on the hash seed.
     for owner in kind.__mro__:
         if owner.__name__ in POINTER_STATE_INDICES and type(state) is tuple:

@@ -187,9 +187,11 @@ def draw_plan(seed: int) -> Plan:
 def draw_single_plan(seed: int) -> Plan:
     """The seeds take the fragments in turn, one in each script, so that a failure names its cause."""
     generator = random.Random(seed)
+    catalogs: dict[str, Mapping[str, Fragment]] = {"input": INPUTS}
+    catalogs.update(CATALOGS)
     variants = [
         (role, name, location)
-        for role, catalog in {"input": INPUTS, **CATALOGS}.items()
+        for role, catalog in catalogs.items()
         for name, fragment in catalog.items()
         for location in ("script", "module")[: 2 if fragment.definitions and not fragment.needs_module else 1]
     ]
