@@ -313,3 +313,22 @@ and `test_expected_failures_use_the_helpers_that_check_their_symptom` forbids `p
 | `client liveness` | A pause as long as the last snapshot | The service's own pause, at most 1.5 times the snapshot before it |
 
 `test_check_accepts_finish` requires a verdict with its exit code, and the late replacements' test no longer skips after a crash.
+
+## Changes since release 0.4.0
+
+A model that wrote none of these changes checked them. Its own restorations have had no second check. Tests that only gained cases, longer tokens or new file names are as strict.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `test_upgrade_step_accepts_no_loss...`: `run_count` 6 for 5 | As strict | The count is exact. `restart` now claims a run after a refusal, and the assertions on the loss are unchanged. |
+| `SuccessionMutation.IsDetected` searches until the expected property fails | Looser, slightly | The expected property must still fail within 300 seeds, but earlier seeds may now break any other. Each scenario should list the properties that it allows. |
+| The succession simulator's timeout grows by 300 ms a task | As strict for the old modes; doubtful with `--seed-members` | Only that new mode gets it, after seed 18200552 had failed. 300 ms is the longest step. That seed now takes another path, and 740 seeds took at most 76 s of the old 160 s. |
+| The mutation `skips_log_syncs` loses all records instead of half | Looser | A total loss is easier to detect. Losing only the last records would leave no gap, and be as strict. |
+| `test_one_task_splits_for_all_workers_of_all_nodes` ran without checkpoints | Was looser; restored | It again also runs with the default interval. There the task's age is 0.45 s for 1 s, since checkpoints split tasks of 0.5 s. |
+| Two Python expected failures have new triggers | Were looser; restored | Each old trigger is now a test that requires the refusal. `test_late_task_keeps_the_identity_of_a_changed_object` passes on 0.4.0, so on one worker it shows a regression. |
+| `test_check_finds_state_that_tasks_share` passes `compare_with_caller=False` | Was looser; restored | It also requires the refusal under the default. |
+| A changed buffer gives the exact result; a private run answers no client; enums and functions are hashed; mode 0700; the `WriteFence` tests | As strict or stricter | Each asserts the new behavior exactly. R71 allows no deletion instead of one. |
+| The checkers `exact result`, `log agreement`, `client liveness` and `stale answer` | Stricter | They cover finished rounds, replicas' objects and finished results, and allow a shorter pause. |
+| Expected failures need their symptom | Stricter, with three exceptions; restored | The limits of 20 s (rack), 28 s (large map) and 30 s (deep stack) had become longer waits, which also loosened the runs without triggers. |
+| `test_add_is_visible_within_10_s_with_a_slow_combine` | As strict, but weak | It ends at the first lag over 10 s, so its bound of 60 s cannot tell a late `add` from a lost one. It now rejects errors other than `not_found`. |
+| `test_burst_of_leavers_on_a_loaded_cpu...` | Too strict as first written | It failed twice at a load of 10 per CPU: late leavers lost a shard, and others exited 75, which the known issue allows. |

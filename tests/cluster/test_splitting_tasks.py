@@ -42,9 +42,10 @@ def test_single_worker_is_made_once_and_never_splits(cluster, log_path, command)
 
 
 @pytest.mark.sanitizer
-def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path):
-    # Without a checkpoint, no task splits because of its age.
-    nodes = cluster.start_nodes(3, "--checkpoint-interval-ms", 600_000, "halve", 10**7, log_path)
+@pytest.mark.parametrize("options, task_age_s", [([], 0.45), (["--checkpoint-interval-ms", 600_000], 1)])
+def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path, options, task_age_s):
+    """A checkpoint splits the tasks that have run for 0.5 s."""
+    nodes = cluster.start_nodes(3, *options, "halve", 10**7, log_path)
     expected_workers = collections.Counter({node.pid: 2 for node in nodes})
 
     def count_workers():
@@ -52,7 +53,7 @@ def test_one_task_splits_for_all_workers_of_all_nodes(cluster, log_path):
         return collections.Counter(start.pid for start in starts if start.worker_task_count == 0)
 
     wait_until(lambda: count_workers() >= expected_workers, "a task on every worker")
-    cluster.wait_for_status(lambda status: status["oldest_task_seconds"] > 1, "the end of the splits")
+    cluster.wait_for_status(lambda status: status["oldest_task_seconds"] > task_age_s, "the last split")
     cluster.signal_nodes(nodes, signal.SIGTERM)
     # A node whose notice arrives first may leave before the job is suspended.
     assert {node.wait_for_exit() for node in nodes} - {0} == {75}

@@ -120,6 +120,15 @@ def test_state_that_no_variable_names_is_refused(tmp_path, monkeypatch, source, 
     assert "`result` is" in refusal and "state that no pickle contains" in refusal
 
 
+def test_state_that_only_the_last_task_reads_is_refused(set_native_weight):
+    def add_weight(index, context):
+        time.sleep(0.01)
+        context.add(get_native_weight() if index == 0 else 0)
+
+    with pytest.raises(lifeline.InputError, match="is 7 here and 1 on a node"):
+        lifeline.run(Calls(add_weight, range(50)), workers=1)
+
+
 @mark_known_issue("only the first tasks are compared", is_deterministic=True)
 def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
     def add_weight(index, context):

@@ -261,6 +261,8 @@ def test_check_finds_state_that_tasks_share(capsys):
             self.count += 1
             context.add(self.count)
 
+    with pytest.raises(lifeline.InputError, match="`result` is"):
+        lifeline.check(Counter(1))
     with pytest.raises(lifeline.JobError):
         lifeline.check(Counter(1), compare_with_caller=False)
     assert "FAILED" in "".join(capsys.readouterr())

@@ -8,7 +8,7 @@ import pytest
 import lifeline
 from lifeline._sets import make_set
 from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
-from support import run_script
+from support import run_script, start_script
 
 MODEL = """
 class Ion:
@@ -153,6 +153,19 @@ def test_stolen_task_passes_the_checks(tmp_path, monkeypatch, set_up, value, sta
     source = SCRIPT.format(set_up=set_up, value=value, statement=statement, checks=checks)
     failure_counts, has_moved = run_script(tmp_path / "script.py", source)
     assert has_moved and failure_counts == [0] * len(failure_counts)
+
+
+def test_identity_of_an_object_that_the_first_tasks_change_is_refused(tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    source = SCRIPT.format(
+        set_up="self.site = Site()",
+        value="self.site",
+        statement="self.site.memo[os.getpid()] = 1",
+        checks="value is self.site",
+    )
+    process = start_script(tmp_path / "script.py", source)
+    _, diagnostics = process.communicate(timeout=120)
+    assert process.returncode == 1 and "InputError: the result depends on" in diagnostics, diagnostics
 
 
 class LateCache(lifeline.Search):

@@ -68,12 +68,16 @@ def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
         busy_pids = {member["pid"] for member in status.get("nodes", []) if member["task_count"]}
         return busy_pids == {node.pid for node in nodes} and status["task_count"] >= depth
 
+    durations_s = []
     for _ in range(5):
+        start_time = time.monotonic()
         wait_until(are_all_nodes_busy, "progress at the full depth", 180)
+        durations_s.append(time.monotonic() - start_time)
         leaver = nodes.pop(0)
         cluster.signal_nodes([leaver], signal.SIGTERM)
         assert_exit_promise(leaver, "the handover was incomplete at the leave timeout")
         nodes.append(cluster.start_node(*arguments, worker_count=1))
+    assert_time_promise(max(durations_s), 30, 180, "progress at the full depth")
 
 
 @mark_known_issue("an `add` waits for a publication, whose interval grows with the merge time", False)
@@ -86,7 +90,9 @@ def test_add_is_visible_within_10_s_with_a_slow_combine(cluster, start_client):
         read_unix_time_s = time.time()
         client.send_request("read", "add_times_s")
         start_unix_time_s = (cluster.directory / "start").stat().st_mtime
-        latest_add_time_s = max(map(int, client.read_reply().get("value", {})), default=start_unix_time_s)
+        reply = client.read_reply()
+        assert "value" in reply or reply["error"] == "not_found", reply
+        latest_add_time_s = max(map(int, reply.get("value", {})), default=start_unix_time_s)
         lag_s = read_unix_time_s - (latest_add_time_s + 1)
         assert_time_promise(lag_s, MAX_ADD_LAG_S, 60, "the visibility of an `add`")
         time.sleep(0.5)

@@ -2,6 +2,7 @@
 
 import signal
 import sys
+import time
 
 from known_issue import (
     HAS_TRIGGER,
@@ -25,11 +26,14 @@ def test_large_map_is_reported_within_5_s_on_a_loaded_cpu(cluster):
         cluster.start_process(sys.executable, "-c", "while True: pass")
     arguments = ["--task-count", 2_000_000, "--string-keys", "--key-count", 2**62 if HAS_TRIGGER else 1000]
     cluster.start_nodes(3, *arguments, worker_count=1)
+    start_time = time.monotonic()
     document = cluster.wait_for_result(5 * DEFAULT_TIMEOUT_S)
+    duration_s = time.monotonic() - start_time
     assert document["state"] == "finished", document
     done_unix_time_ns = (cluster.job_directory / "result.json").stat().st_mtime_ns
     delay_s = (done_unix_time_ns - document["statistics"]["last_task_unix_time_ns"]) / 1e9
     assert_time_promise(delay_s, DONE_LATENCY_LIMIT_S, 3 * DEFAULT_TIMEOUT_S, "the result's report")
+    assert_time_promise(duration_s, 28, 5 * DEFAULT_TIMEOUT_S, "the job")
 
 
 @mark_known_issue("the start and the connections of each joiner take CPU time", False)

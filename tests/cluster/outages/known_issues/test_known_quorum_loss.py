@@ -1,9 +1,11 @@
 """Nodes that lose their quorum: the survivors of a crash of most voters, and a node that is cut off."""
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+import time
+
+from known_issue import HAS_TRIGGER, assert_promise, assert_time_promise, mark_known_issue
 
 from cluster import list_member_pids
-from processes import poll_condition, wait_until
+from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
 
 
 def assert_survivors_have_run(cluster, survivors):
@@ -22,9 +24,12 @@ def test_loss_of_a_rack_beside_two_single_nodes_needs_no_restart(cluster, search
     survivors = [cluster.start_node("--failure-domain", rack) for rack in ("b", "c")]
     cluster.wait_for_stable_members(rack_nodes + survivors)
     cluster.kill_nodes(rack_nodes)
+    start_time = time.monotonic()
     assert_survivors_have_run(cluster, survivors)
+    duration_s = time.monotonic() - start_time
     run_count = cluster.last_status["run_count"]
     assert_promise(run_count == 1, f"run_count is {run_count}", run_count == 2)
+    assert_time_promise(duration_s, 20, DEFAULT_TIMEOUT_S, "the recovery of the survivors")
 
 
 @mark_known_issue("after the other nodes have exited, only their directories have the result", False)
