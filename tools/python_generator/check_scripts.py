@@ -126,6 +126,8 @@ class ScriptRunner:
             return outcome
         if history == "moved":
             self.project_directory = self.project_directory.rename(self.directory / "moved")
+        elif history == "copied":
+            self.project_directory = shutil.copytree(self.project_directory, self.directory / "copy")
         is_repeatable = all(fragment.is_repeatable for fragment in fragments)
         steps = [
             ("unchanged", REPETITION_OPTIONS, refusals + ([] if is_repeatable else [OTHER_JOB_PATTERN])),

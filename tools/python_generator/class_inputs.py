@@ -122,8 +122,8 @@ CLASS_INPUTS = {
                 Species.count += 1
                 self.index = Species.count
         """,
-        statements="species = [$M.Species() for _ in range($K)]",
-        attributes="self.species = species",
+        statements="$M.Species.instances = [$M.Species() for _ in range($K)]",
+        attributes="self.species = $M.Species.instances",
     ),
     "subclass_registry": Fragment(
         "return sum(rule().apply(code) for rule in $M.Rule.registry)",
@@ -285,7 +285,7 @@ CLASS_INPUTS = {
     ),
     "flag": Fragment(
         "return $K * ($M.Symmetry(1 << code % 3) in self.symmetries) + (~self.symmetries).value",
-        "class Symmetry(enum.Flag):\n    PARITY = 1\n    TIME = 2\n    CHARGE = 4",
+        "class Symmetry(enum.Flag):\n    NONE = 0\n    PARITY = 1\n    TIME = 2\n    CHARGE = 4",
         "self.symmetries = $M.Symmetry.PARITY | $M.Symmetry.CHARGE",
     ),
     "closure": Fragment(
@@ -352,5 +352,111 @@ CLASS_INPUTS = {
     ),
     "compiled_formula": Fragment(
         "return self.formula(code % 7)", attributes="self.formula = eval('lambda x: $K * math.comb(x, 2)')"
+    ),
+    "enum_in_set": Fragment(
+        "return sum(charge.value for charge in self.charges)",
+        "class Charge(enum.Enum):\n    IRON = $K\n    ZINC = 20",
+        "self.charges = set($M.Charge)",
+    ),
+    "constants_of_own_class": Fragment(
+        "return $M.Step(code % 2, 1).count_matches()",
+        """
+        class Step(typing.NamedTuple):
+            x: int
+            y: int
+            def count_matches(self):
+                return sum(self == step for step in STEPS)
+        STEPS = [Step(0, 1)] * $K
+        """,
+    ),
+    "repeated_member": Fragment(
+        "return $M.Alloy.valence",
+        """
+        class Metal:
+            valence = $K
+        class Noble(Metal):
+            valence = Metal.valence
+        class Magnetic(Metal):
+            valence = 9
+        class Alloy(Noble, Magnetic):
+            pass
+        """,
+    ),
+    "interned_instances": Fragment(
+        "return $K * (self.symbol is $M.Symbol('x'))",
+        """
+        class Symbol:
+            instances = {}
+            def __new__(cls, name):
+                return cls.instances.setdefault(name, super().__new__(cls))
+        """,
+        "self.symbol = $M.Symbol('x')",
+    ),
+    "delegation": Fragment(
+        "return self.proxy.numerator",
+        """
+        class Proxy:
+            def __init__(self, target):
+                object.__setattr__(self, "target", target)
+            def __getattr__(self, name):
+                return getattr(self.target, name)
+            def __setattr__(self, name, value):
+                raise AttributeError(name)
+        """,
+        "self.proxy = $M.Proxy(Fraction($K, 7))",
+    ),
+    "descriptor": Fragment(
+        "return self.sample.volume + self.sample.Shape.side_count + self.sample.double()",
+        """
+        class Positive:
+            def __set_name__(self, owner, name):
+                self.name = "_" + name
+            def __get__(self, instance, owner):
+                return self if instance is None else getattr(instance, self.name)
+            def __set__(self, instance, value):
+                setattr(instance, self.name, abs(value))
+        class Sample:
+            volume = Positive()
+            class Shape:
+                side_count = 2
+            def scale(self, factor):
+                return factor * self.volume
+            double = functools.partialmethod(scale, 2)
+        """,
+        "self.sample = $M.Sample()\nself.sample.volume = -$K",
+    ),
+    "total_ordering": Fragment(
+        "return int($M.Version(code % 9) >= self.version)",
+        """
+        @functools.total_ordering
+        class Version:
+            def __init__(self, number):
+                self.number = number
+            def __lt__(self, other):
+                return self.number < other.number
+        """,
+        "self.version = $M.Version($K)",
+    ),
+    "generated_classes": Fragment(
+        "return self.pair.first * isinstance(self.pair, $M.PAIR) + (self.record == $M.RECORD(1))",
+        """
+        PAIR = collections.namedtuple("Pair", "first second")
+        RECORD = dataclasses.make_dataclass("Record", ["size"])
+        """,
+        "self.pair, self.record = $M.PAIR($K, 0), $M.RECORD(1)",
+    ),
+    "context_manager": Fragment(
+        "with $M.shift_code(code) as shifted:\n    return shifted % 7",
+        "@contextlib.contextmanager\ndef shift_code(code):\n    yield code + $K",
+    ),
+    "bound_methods": Fragment(
+        "return (self.handler.__self__ is self) + self.backend.isqrt(code * $K) + math.floor(1.5)",
+        attributes="self.handler, self.backend = self.get_path, math",
+    ),
+    "weak_reference": Fragment(
+        "return self.leaf.parent().height",
+        "class Branch:\n    height = $K",
+        "self.trunk, self.leaf = $M.Branch(), $M.Branch()\nself.leaf.parent = weakref.ref(self.trunk)",
+        refusal="weakref",
     ),
 }

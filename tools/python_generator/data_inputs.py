@@ -244,4 +244,51 @@ DATA_INPUTS = {
         self.clip = np.vectorize(lambda x: min(x, 4))
         """,
     ),
+    "seeded_disorder": Fragment(
+        "return int(self.disorder.fields[code % 8])",
+        """
+        class Disorder:
+            @functools.cached_property
+            def fields(self):
+                return np.random.randint(1000, size=8)
+        """,
+        "self.disorder = $M.Disorder()",
+        statements="np.random.seed($K)",
+        refusal=CHANGED_PROCESS_STATE + "|random",
+    ),
+    "set_pop": Fragment(
+        "return self.pending.copy().pop()",
+        attributes="self.pending = set(range(12, 20))\nself.pending.add($K + 32)\nself.pending.remove(12)",
+    ),
+    "user_containers": Fragment(
+        "return self.layers['size'] + self.rows[0] + sum(self.sizes)",
+        "class Rows(collections.UserList):\n    pass",
+        """
+        self.layers, self.rows = collections.ChainMap({}, {"size": $K}), $M.Rows([2])
+        self.sizes = self.layers.maps[1].values()
+        """,
+    ),
+    "absolute_path": Fragment(
+        "return len($M.DIRECTORY.joinpath('parameter.txt').read_text()) * $K",
+        "DIRECTORY = pathlib.Path.cwd()",
+        data_file="123",
+        is_repeatable=False,
+    ),
+    "memory_map": Fragment(
+        "return int(self.mapped[code % 3]) * $K",
+        attributes="self.mapped = np.memmap('parameter.txt', np.uint8, 'r')",
+        data_file="123",
+    ),
+    "matrix": make_array_input("hopping", "np.matrix([[1, $K], [0, 1]])", "int((array * array)[0, 1])"),
+    "broadcast_array": make_array_input("repeated", "np.broadcast_to([1, $K], (2, 2))"),
+    "record_array": make_array_input(
+        "table", "np.rec.array([('a', $K)], names='name,size')", "int(array.size + array['size'][0])"
+    ),
+    "date_array": make_array_input(
+        "dates", "np.array(['2020-01-0$K', 'NaT'], 'M8[D]')", "array[0].item().day"
+    ),
+    "polynomial": make_array_input("series", "np.polynomial.Chebyshev([1, $K])", "int(array(code % 5))"),
+    "numpy_generator": make_array_input(
+        "source", "np.random.default_rng($K)", "int(copy.deepcopy(array).integers(999))"
+    ),
 }

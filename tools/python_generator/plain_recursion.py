@@ -122,6 +122,8 @@ def iterate_states(search: Any, state: Any, keys: set[Any]) -> Iterator[Any]:
 
 class Enumeration:
     def _solve(self: Any, options: dict[str, Any]) -> Any:
+        if hasattr(self, "make_worker"):
+            self.make_worker()
         states = iterate_states(self, self.make_root(), set())
         addends = [copy.deepcopy(self.visit(state)) for state in states]
         return combine_addends([addend for addend in addends if addend is not None])

@@ -82,6 +82,23 @@ KEYS = {
     "numpy_duration": Fragment(
         "np.timedelta64(number, 's') if variant % 2 else np.timedelta64(number, 's') + 0", refusal="timedelta"
     ),
+    "slots_dataclass": Fragment(
+        "$M.Sector(number)", "@dataclass(frozen=True, slots=True)\nclass Sector:\n    charge: int"
+    ),
+    "generated_named_tuple": Fragment("$M.INDEX(number)", "INDEX = collections.namedtuple('Index', 'value')"),
+    "generated_dataclass": Fragment(
+        "$M.LABEL(number)", "LABEL = dataclasses.make_dataclass('Label', ['value'], frozen=True)"
+    ),
+    "nested_dataclass": Fragment(
+        "$M.Model.Mode(frozenset([number]), (None,))",
+        """
+        class Model:
+            @dataclass(frozen=True)
+            class Mode:
+                sites: frozenset
+                tags: tuple
+        """,
+    ),
 }
 
 # A function of the integer `rank`. Items with different ranks differ.
@@ -147,6 +164,10 @@ ITEMS = {
     ),
     "enum_witness": Fragment("(rank, $M.Move(rank % 2 + 1))", "Move = enum.Enum('Move', 'PUSH PULL')"),
     "fraction": Fragment("Fraction(rank, rank % 7 + 1)", refusal="Fraction"),
+    "tuple_enum_witness": Fragment(
+        "(rank, list($M.Heading)[rank % 2])", "class Heading(enum.Enum):\n    UP = (0, 1)\n    DOWN = (0, -1)"
+    ),
+    "special_floats": Fragment("(5e-324 if rank % 2 else -0.0, rank, 1e308, 1j)"),
 }
 
 # A function of the integer `rank`. Every sum is exact in any order.
@@ -168,6 +189,9 @@ ADDENDS = {
     "transposed_array": Fragment("(np.arange(6.0).reshape(2, 3) * rank).T"),
     "mixed_arrays": Fragment("np.array([rank, 1]) if rank % 2 else np.array([0.5, rank % 64], np.float16)"),
     "big_endian_array": Fragment("np.array([rank, 1], '>i8')"),
+    "big_endian_floats": Fragment("np.array([rank, 0.5], '>f8')"),
+    "explicit_byte_order": Fragment("np.array([rank, 0.5], np.dtype('>f8').newbyteorder())"),
+    "unaligned_array": Fragment("np.frombuffer(bytes(4) + np.array([rank, 0.5]).tobytes(), offset=4)"),
     "scalar_array": Fragment("np.array(rank)"),
     "overflowing_array": Fragment("np.array([2**62 + rank])", refusal="(?i)overflow|int64"),
     "object_array": Fragment("np.array([2**70 + rank, 1])", refusal="object|ndarray"),

@@ -42,19 +42,19 @@ CALLS = {
 }
 # The first of each is the simplest.
 SETTINGS = {
-    "scope": ("top_level", "main_guard", "function"),
+    "scope": ("top_level", "main_guard", "function", "imported"),
     "call": tuple(CALLS),
     "launch": ("file", "module", "stdin", "optimized"),
     "cluster": ("two_nodes", "one_worker", "three_workers", "crash"),
-    "history": ("finished", "edited_first", "suspended", "moved"),
+    "history": ("finished", "edited_first", "suspended", "moved", "copied"),
     "annotations": ("evaluated", "postponed"),
 }
 IMPORTS = {
     **{
         rf"\b{name}\.": f"import {name}"
-        for name in """abc argparse array collections concurrent.futures copy dataclasses datetime decimal
-        enum functools json logging math operator os pathlib random re sys threading time types typing
-        """.split()
+        for name in """abc argparse array collections concurrent.futures contextlib copy dataclasses datetime
+        decimal enum functools json logging math operator os pathlib random re sys threading time types
+        typing weakref""".split()
     },
     r"@dataclass": "from dataclasses import dataclass, field",
     r"\bDecimal\b": "from decimal import Decimal",
@@ -285,7 +285,11 @@ class ScriptWriter:
                 sources[path] = sources.get(path, "") + self.expand_text(role, fragment.definitions)
                 imports.add(statement)
         definitions, call = sources["main.py"] + self.write_class(), self.write_call()
-        sources["main.py"] = "\n".join(sorted(imports)) + "\n" + {
+        header = "\n".join(sorted(imports)) + "\n"
+        if self.plan.choices["scope"] == "imported":
+            sources["problem.py"] = header + definitions
+        sources["main.py"] = header + {
+            "imported": "from problem import *\n" + call,
             "top_level": definitions + call,
             "main_guard": f"{definitions}if __name__ == '__main__':\n{indent_block(call)}",
             "function": f"def main():\n{indent_block(definitions + call)}main()\n",

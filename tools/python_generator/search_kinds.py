@@ -55,6 +55,19 @@ def execute(self, state, context):
 def report(self, result, context):
     return lifeline.Accumulator("totals").read(context)
 """
+CONFIGURED_WORKER = """
+def make_worker(self):
+    os.environ["WORKER_SHIFT"] = "5"
+def visit(self, state):
+    return self.get_rank(state) + int(os.environ.get("WORKER_SHIFT", 0))
+"""
+FRACTIONAL_BOUND = """
+goal, value_type = "maximize", int
+def get_value(self, state):
+    return 2**60 + self.get_rank(state) % 101
+def get_bound(self, state):
+    return 2**60 + Fraction(201, 2)
+"""
 CHANGING_SET_UP = "def set_up(self, context):\n    self.offset += 1\n    return 0\n"
 OPTIMUM = "(result.optimum, result.witness)"
 
@@ -78,6 +91,7 @@ KINDS = {
     "unique_count": make_skeleton("Enumeration", VISIT_RANK + GET_KEY, "result", merges_paths=True),
     "enumeration": make_skeleton("Enumeration", VISIT, Kind.answer),
     "keyed_enumeration": make_skeleton("Enumeration", VISIT + GET_KEY, Kind.answer, merges_paths=True),
+    "configured_worker": make_skeleton("Enumeration", CHILDREN + CONFIGURED_WORKER, "result"),
     "fold": make_skeleton("Fold", FOLD + FINISH_VALUE, "result"),
     "memoized_fold": make_skeleton("Fold", FOLD + GET_KEY, "result", merges_paths=True),
     "decision": make_skeleton(
@@ -88,6 +102,7 @@ KINDS = {
     "minimization": make_skeleton("BranchAndBound", OPTIMIZATION, OPTIMUM),
     "maximization": make_skeleton("BranchAndBound", "goal = 'maximize'\n" + OPTIMIZATION, OPTIMUM),
     "keyed_minimization": make_skeleton("BranchAndBound", OPTIMIZATION + GET_KEY, OPTIMUM, merges_paths=True),
+    "fractional_bound": make_skeleton("BranchAndBound", WITNESS + FRACTIONAL_BOUND, "result.optimum"),
     "best_solutions": Kind(
         OPTIMIZATION,
         base_class="BranchAndBound",

@@ -101,6 +101,41 @@ STATES = {
         root="self.board",
         child="child = copy.deepcopy(state)\nchild.moves.append(choice)\nEMIT(child)",
     ),
+    "linked_instances": State(
+        "return [next(i for i, other in enumerate(self.ring) if other is site) for site in state]",
+        """
+        @dataclass
+        class RingSite:
+            index: int
+            neighbors: list = field(default_factory=list)
+        """,
+        """
+        self.ring = [$M.RingSite(index) for index in range(3)]
+        for site in self.ring:
+            site.neighbors += [other for other in self.ring if other is not site]
+        """,
+        child="EMIT((*state, self.ring[choice]))",
+    ),
+    "instances_in_array": State(
+        "return [list($M.PROBES).index(probe) for probe in state]",
+        SITES + "\nPROBES = np.array([Site(column) for column in np.eye(3).T])",
+        child="EMIT((*state, $M.PROBES[choice]))",
+    ),
+    "sentinels": State(
+        "return [$M.MARKS.index(mark) for mark in state]",
+        "MARKS = (object(), object(), ...)",
+        child="EMIT((*state, $M.MARKS[choice]))",
+    ),
+    "partial_method": State(
+        "return state.args if state.func.__self__ is self else ()",
+        root="functools.partial(self.get_path)",
+        child="EMIT(functools.partial(state, choice))",
+    ),
+    "generator_object": State(
+        "return state[0] if state[1].getstate() == random.Random(len(state[0])).getstate() else ()",
+        root="((), random.Random(0))",
+        child="EMIT(((*path, choice), random.Random(len(path) + 1)))",
+    ),
     # The parent changes these objects after it has passed them, as in backtracking.
     "reused_list": State(
         "return state", root="[]", child="state.append(choice)\nEMIT(state)\nstate.pop()"
@@ -142,5 +177,32 @@ STATES = {
         "self.board = $M.Board()",
         root="self.board",
         child="state.moves.append(choice)\nEMIT(state)\nstate.moves.pop()",
+    ),
+    "reused_deque": State(
+        "return state",
+        root="collections.deque(maxlen=9)",
+        child="state.append(choice)\nEMIT(state)\nstate.pop()",
+    ),
+    "reused_defaultdict": State(
+        "return [state[index][0] for index in sorted(state)]",
+        root="collections.defaultdict(lambda: [])",
+        child="state[len(path)].append(choice)\nEMIT(state)\ndel state[len(path)]",
+    ),
+    "reused_cyclic_instance": State(
+        "return state.owner.moves",
+        BOARD,
+        root="(lambda board: setattr(board, 'owner', board) or board)($M.Board())",
+        child="state.moves.append(choice)\nEMIT(state)\nstate.moves.pop()",
+    ),
+    "reused_object_array": State(
+        "return state[0]",
+        root="np.array([[], None], object)",
+        child="state[0].append(choice)\nEMIT(state)\nstate[0].pop()",
+    ),
+    "reused_search_list": State(
+        "return state",
+        attributes="self.prefix = []",
+        root="self.prefix",
+        child="state.append(choice)\nEMIT(state)\nstate.pop()",
     ),
 }
