@@ -20,8 +20,16 @@ from typing import Any, TypedDict
 
 from . import _native
 from ._description import encode_constant
-from ._pickling import DefinitionName, definition_names, find_definition, get_definition_name, is_hidden
+from ._pickling import (
+    DefinitionName,
+    definition_names,
+    find_definition,
+    get_definition_name,
+    is_hidden,
+    list_module_classes,
+)
 from ._reduction import get_namespace
+from ._references import initial_objects
 
 ENUM_BASES = (enum.IntFlag, enum.Flag, enum.IntEnum, enum.StrEnum, enum.Enum)
 
@@ -157,7 +165,23 @@ def find_job_definition(module_name: str, name: str) -> Any:
     return job.find_definition(module_name, name) if job else find_definition(module_name, name)
 
 
+@functools.lru_cache
+def verify_unique_name(kind: Any) -> None:
+    """Nodes compare classes by their names. Only those that came with the search get a suffix."""
+    if id(kind) in definition_names or not is_hidden(kind):
+        return
+    name = get_definition_name(kind)
+    classes = [value for value in initial_objects.objects.values() if issubclass(type(value), type)]
+    classes += list_module_classes(name)
+    if any(other is not kind and get_definition_name(other) == name for other in classes):
+        raise TypeError(
+            f"a key or a result cannot contain one of several classes with the name {'.'.join(name)}; "
+            "give each its own `__qualname__`"
+        )
+
+
 def get_job_class_name(kind: type) -> DefinitionName:
+    verify_unique_name(kind)
     job = current_job.get()
     return job.translate_name(kind)[0] if job else get_definition_name(kind)
 

@@ -55,10 +55,28 @@ def get_definition_name(definition: Any) -> DefinitionName:
     return entry[0] if entry else (definition.__module__, definition.__qualname__)
 
 
+def list_module_classes(name: DefinitionName) -> list[type]:
+    """Return the classes with `name` that the variables of the user's modules hold, under any name."""
+    classes = {
+        id(value): value
+        for module_name, module in list(sys.modules.items())
+        if module_name != "__main__" and isinstance(module, ModuleType) and is_user_module(module_name)
+        for value in list(get_namespace(module).values())
+        if issubclass(type(value), type) and (value.__module__, value.__qualname__) == name
+    }
+    return list(classes.values())
+
+
 def find_definition(module_name: str, qualified_name: str) -> Any:
     if (module_name, qualified_name) in definitions:
         return definitions[module_name, qualified_name]
-    return functools.reduce(getattr, qualified_name.split("."), importlib.import_module(module_name))
+    module = importlib.import_module(module_name)
+    try:
+        return functools.reduce(getattr, qualified_name.split("."), module)
+    except AttributeError:  # As for `INDEX = namedtuple("Index", ...)`.
+        if len(classes := list_module_classes((module_name, qualified_name))) != 1:
+            raise
+        return classes[0]
 
 
 def add_definitions(named_definitions: dict[DefinitionName, Any]) -> None:

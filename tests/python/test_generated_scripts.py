@@ -41,12 +41,22 @@ def test_generated_script_matches_plain_recursion(seed, tmp_path):
         Plan(DEFAULT_CHOICES, ("set_subclass",), {}),
         Plan(DEFAULT_CHOICES, ("attribute_dict",), {}),
         Plan({**DEFAULT_CHOICES, "state": "classes"}, ("constant",), {"state": "module"}),
+        Plan({**DEFAULT_CHOICES, "key": "generated_named_tuple"}, ("constant",), {"key": "module"}),
+        Plan({**DEFAULT_CHOICES, "key": "generated_dataclass"}, ("constant",), {"key": "module"}),
     ],
     ids=str,
 )
 def test_reduced_script_is_exact(plan, tmp_path):
     outcome = check_plan(plan, tmp_path / "script", PACKAGE_DIRECTORY)
     assert outcome.verdict == "exact", outcome
+
+
+@pytest.mark.parametrize("location, verdict", [("script", "exact"), ("module", "refused")])
+def test_keys_of_two_classes_with_one_name_are_not_merged(location, verdict, tmp_path):
+    choices = {**DEFAULT_CHOICES, "kind": "unique_count", "key": "factory_dataclasses"}
+    plan = Plan(choices, ("constant",), {"key": location})
+    outcome = check_plan(plan, tmp_path / "script", PACKAGE_DIRECTORY)
+    assert outcome.verdict == verdict, outcome
 
 
 @pytest.mark.parametrize(

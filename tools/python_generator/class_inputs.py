@@ -356,7 +356,7 @@ CLASS_INPUTS = {
     "enum_in_set": Fragment(
         "return sum(charge.value for charge in self.charges)",
         "class Charge(enum.Enum):\n    IRON = $K\n    ZINC = 20",
-        "self.charges = set($M.Charge)",
+        statements="Problem.charges = set($M.Charge)",
     ),
     "constants_of_own_class": Fragment(
         "return $M.Step(code % 2, 1).count_matches()",

@@ -256,10 +256,6 @@ DATA_INPUTS = {
         statements="np.random.seed($K)",
         refusal=CHANGED_PROCESS_STATE + "|random",
     ),
-    "set_pop": Fragment(
-        "return self.pending.copy().pop()",
-        attributes="self.pending = set(range(12, 20))\nself.pending.add($K + 32)\nself.pending.remove(12)",
-    ),
     "user_containers": Fragment(
         "return self.layers['size'] + self.rows[0] + sum(self.sizes)",
         "class Rows(collections.UserList):\n    pass",

@@ -89,6 +89,18 @@ KEYS = {
     "generated_dataclass": Fragment(
         "$M.LABEL(number)", "LABEL = dataclasses.make_dataclass('Label', ['value'], frozen=True)"
     ),
+    "factory_dataclasses": Fragment(
+        "$M.DEFECT_CLASSES[number % 2](number // 2)",
+        """
+        def make_defect_class():
+            @dataclass(frozen=True)
+            class Defect:
+                site: int
+            return Defect
+        DEFECT_CLASSES = [make_defect_class(), make_defect_class()]
+        """,
+        refusal="several classes with the name",
+    ),
     "nested_dataclass": Fragment(
         "$M.Model.Mode(frozenset([number]), (None,))",
         """
