@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -93,6 +94,21 @@ constexpr std::string_view problem_prefix = "problem-";
 constexpr std::string_view nonce_prefix = "nonce-";
 /// Not hidden, so that `rm -r DIR/*` revokes the writes that would reach the next job there.
 constexpr std::string_view pending_prefix = "pending-";
+
+/// Returns N if `name` is that of a TemporaryFile with the prefix "pending-N-". Any other may be the user's.
+std::optional<std::uint32_t> parse_pending_run_number(const std::string& name) {
+  std::string pattern = fmt::format("{}+([0-9])-*.", pending_prefix);
+  for (int digit_index = 0; digit_index < 16; ++digit_index) {
+    pattern += "[0-9a-f]";
+  }
+  std::uint32_t run_number = 0;
+  const bool is_pending =
+      ::fnmatch(pattern.c_str(), name.c_str(), FNM_EXTMATCH) == 0 &&
+      std::from_chars(name.data() + pending_prefix.size(), name.data() + name.size(), run_number).ec ==
+          std::errc();
+  return is_pending ? std::optional(run_number) : std::nullopt;
+}
+
 constexpr std::size_t min_token_size = 32;
 constexpr std::size_t max_token_file_size = 4096;
 
@@ -548,11 +564,7 @@ bool JobDirectory::claim_run(std::uint32_t run_number) const {
     return false;
   }
   for (const std::string& name : list_directory(path_)) {
-    std::uint32_t writer_run_number = run_number;
-    if (name.starts_with(pending_prefix)) {
-      std::from_chars(name.data() + pending_prefix.size(), name.data() + name.size(), writer_run_number);
-    }
-    if (writer_run_number < run_number) {
+    if (parse_pending_run_number(name).value_or(run_number) < run_number) {
       remove_files(path_ / name);
     }
   }

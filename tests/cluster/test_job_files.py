@@ -426,6 +426,16 @@ def test_directory_with_a_file_of_the_user_is_refused_and_unchanged(cluster, com
     assert read_files(cluster.job_directory) == files and len(list(cluster.job_directory.iterdir())) == 1
 
 
+def test_names_that_resemble_pending_files_are_kept(cluster):
+    names = ["pending-0.txt", "pending-0-samples/data", "pending-0-job.json.0123"]
+    for name in names:
+        (cluster.job_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (cluster.job_directory / name).write_text(name)
+    options = ["--workers", 1, "--job-dir", cluster.job_directory]
+    cluster.run_process("n_queens", "run", *options, 6).assert_exit_code(0)
+    assert [(cluster.job_directory / name).read_text() for name in names] == names
+
+
 def test_token_file_of_the_user_is_kept(cluster):
     cluster.job_directory.mkdir()
     (cluster.job_directory / "token").write_text("of another service\n")
