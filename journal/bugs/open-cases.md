@@ -1,0 +1,65 @@
+# Open bugs with an expected failure
+
+**Found by** models that tested release 0.4.0. No fix has been tried for any of them.
+
+Each test passes with `LIFELINE_OMIT_TRIGGERS=1`. Those marked heavy need about eight CPUs or gigabytes of memory, and run only with `LIFELINE_HEAVY_TESTS=1`.
+Only the tests without a race or a time bound are strict. The others also pass when their bug does not show.
+
+## The job or an instance fails
+
+| Trigger and symptom | Cause | Test |
+|---|---|---|
+| Eight or more worker processes of a node run equal tasks, and each is killed once. The healthy job fails with `task_crashed`. | `CrashHistory::make_key` identifies a chunk by the hash of its bytes, so equal chunks share a counter. | `test_one_kill_of_each_worker_does_not_fail_equal_tasks` |
+| A worker process gets SIGTERM and its node does not, and an instance then throws in that process. The exception fails the whole job, instead of its instance. | `InstanceBag::is_node_stopping` reads the signal flags of its own process, which stay set in a worker. | `test_exception_in_a_terminated_worker_fails_only_its_instance` |
+| An instance throws `std::bad_alloc`. The whole job fails, also after `lifeline restart`. | `format_failed_line` rethrows it as a fault of the node, and `Worker::run_assignment` then fails the job. | `test_failed_allocation_fails_only_its_instance` |
+| A module's file changes during a Python job, and the parent of one node's workers is then killed. The job fails with "cannot load the search", although the other nodes are healthy. | The `InputError` of the restarted template process reaches `Worker::run_assignment`, which takes it for a task's. | `test_node_that_cannot_reload_the_search_does_not_fail_the_job` |
+| A Python task prints a letter outside ASCII, and the standard output is not UTF-8. `run` stops the job, and raises `UnicodeEncodeError`. | `_foreground.py` decodes the nodes' output as UTF-8, although they inherit the caller's encoding. | `test_task_may_print_a_letter_of_the_callers_encoding` |
+| Tasks in worker processes block on shared objects, under a limit of memory or of process ids. Each spare thread forks a process that calls `make_worker`, so processes are killed, or the job fails. The test covers only the memory. | `WorkerThreads::start_spare_thread` counts only the memory and the threads of the node's own process. | `test_spare_worker_processes_stay_within_the_memory_limit` |
+| `--order best-first` with large states, once the queue has reached its limit. The node's memory grows without bound: by 200 MB/s with 32 workers and states of 64 KiB. | Each time slice ends with `release_all_tasks`, which adds an unfinished depth-first stack to the node's chunks. | `test_best_first_order_stays_near_its_queue_limit` |
+| One task emits about 200 million solutions. One healthy node after another is evicted, and the job does not end. | `ProgressSplitter` does not stage solutions in pieces, so the network thread encodes them as one log entry. | `test_task_with_very_many_solutions_evicts_no_node` (heavy) |
+| A task spawns several tasks of about half the size limit each. One healthy node after another is evicted, and the job does not end. | In one poll, `Victim::serve_thieves` takes a chunk for every waiting thief, and each is encoded three times. | `test_several_tasks_within_the_size_limit_evict_no_node` (heavy) |
+| `spawn_unique` with a task above the size limit. Healthy nodes are evicted in turn, instead of a failure with `task_too_large`. | Only published chunks are checked, and the network threads copy a keyed record whole. | `test_keyed_task_above_the_size_limit_evicts_no_node` (heavy) |
+
+## A valid input is refused, or a report is incomplete
+
+| Trigger and symptom | Cause | Test |
+|---|---|---|
+| A job with `--hosts` resumes under a new build. Each machine but the first refuses the build, and `lifeline restart --accept-build` refuses its directory. | Each launcher records the build in its own directory, and `reopen_job` needs a run there. | `test_hosts_job_resumes_with_an_accepted_build_on_every_machine` |
+| A stripped program has a skeleton without `get_derived_data`. It exits 2, until it declares that function. | The check for undeclared writes to static variables needs the symbol table. | `test_stripped_skeleton_without_derived_data_runs` |
+| `lifeline-ising --instances` with `--window` or `--best`, and a disconnected instance of any size. That instance fails with a message about rounds. | With a list, `Problem::validate` separates all components, and `ComponentSearch` has rounds. | `test_small_disconnected_ising_instance_lists_its_ground_states` |
+| A witness is a `std::string` that is not UTF-8. `--initial-solution` refuses the job's own result. | `read_json_text` does not invert the escape that `append_json_string` writes for such a byte. | `test_result_with_a_byte_string_witness_is_an_initial_solution` |
+| `printf %q` writes a file name outside ASCII into an instance file, in the C locale. The job exits 2, because it finds no such file. | `take_word` does not know the quoting `$'...'`. | `test_documented_instance_loop_accepts_a_file_name_outside_ascii` |
+| The file system has no hard links between directories, like BeeGFS before 7.4. About every third snapshot of a job with large unchanged objects fails. | `link_base_files` links from an earlier snapshot's directory, and reuse is tried again after each failure. | `test_snapshots_need_no_hard_link_between_directories` |
+| `lifeline status` after a kill of all nodes. It says only that no member answers, and not what is saved. | `print_status` lets `MembersExitedError` pass without `describe_saved_work`. | `test_status_names_the_saved_work_after_a_kill_of_all_nodes` |
+| A Python task raises an exception whose `__init__` builds the message from its parameters. The caller gets a garbled message, or a `TaskError` instead of that class. | The default pickle of an exception calls its class again with `args`. | `test_exception_with_its_own_parameters_reaches_the_caller` |
+
+## Delays and costs
+
+| Trigger and symptom | Cause | Test |
+|---|---|---|
+| A monitor's mount of the job directory hangs, and the members are silent for 50 ms during a read. The monitor neither replies nor times out while the mount hangs. | `ObjectConnection::check_silence` rereads the directory on the thread of the connection. | `test_monitor_replies_while_its_job_directory_hangs` |
+| A long task in a job with `--solutions`. The tasks behind it on its worker reach no other worker until it ends. | `SearchBag::allows_inspection` is false with a solution file. | `test_tasks_behind_a_long_task_reach_a_joiner_with_a_solution_file` |
+| In a worker process, and so in Python, a long task follows tasks that have called `add`. Reads lack those updates until the long task ends, beyond 10 s. | `ProxyBag` cannot be inspected, so `publish_if_in_long_task` publishes nothing. | `test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s` |
+| A client writes a register that a task of a busy node has just updated. The write takes up to 5 s, instead of under 1 s. | `DeferredFlusher::poll` sends the confirmation of a busy node only at every fifth checkpoint. | `test_write_after_the_update_of_a_task_takes_about_a_second` |
+| The partial results of running instances exceed 4 MiB together. Later instances get no line in `instances.jsonl` while those run. | `limit_encoded_size` fills each report in the order of the indices. | `test_small_instance_gets_its_line_while_large_ones_run` |
+| Instances with a slow `make_search`, on many workers. Their lines come late: by tens of seconds with 1 s and 32 workers. | `describe_instance` constructs the search of every running instance on one node, to format its bound. | `test_slow_make_search_delays_no_instance_line` |
+| A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
+| A Python `TopK` of tens of thousands of items. The time is quadratic in the count, and the result can come over 5 s after the last task. | `TopItems::combine` inserts each item into the middle of a vector. | `test_long_top_k_list_takes_about_as_long_as_a_set` |
+| `--order best-first` in worker processes, and so in Python. Short tasks take 10 to 80 times as long as in threads. | `BestFirstBag::process_tasks` returns after one state, and each call is a round trip to the process. | `test_best_first_order_runs_at_full_speed_in_worker_processes` |
+| A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
+
+## Overload
+
+| Trigger and symptom | Cause | Test |
+|---|---|---|
+| Nodes leave while many workers fill or read a table whose replicas they hold. The copies are too slow for the notice, so shards can be lost, and the job restarts from its snapshot. | `FlowControl::add_sample` takes the delay of a busy network thread for a queue on the link, and keeps the least window. Small requests and hedged reads bypass it. | `test_founder_of_a_growing_table_leaves_within_its_notice` (heavy), `test_replicas_of_a_table_that_tasks_read_leave_within_their_notice` (heavy) |
+| Churn while tasks fill a table on nodes with little CPU time. Leavers miss their notice, which counts as a crash. | `hand_over_shard` keeps a leaver while its shard has any learner, and most copies queue behind the table's requests. | `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` (heavy) |
+| Nodes join and leave several times a second, with a round trip of 20 ms or more. A job without remaining tasks reports no result until the churn pauses. | Each view cancels all waves, and `get_wave_allowance` ignores the round trip. | `test_job_ends_within_5_s_while_nodes_join_and_leave` (heavy) |
+| A closure in which one node is several times slower than the others. The job runs at the node count times the rate of that node. | `balance_owners` gives each member an equal share of the keys, and a commit needs every replica. | `test_further_slow_node_does_not_slow_a_closure` (heavy) |
+
+## What the tests do not show
+
+- The failure under a limit of process ids needs a control group. It has the cause of the memory test, and no test of its own.
+- The closure test throttles its nodes with SIGSTOP instead of CPU quotas. On a loaded machine, it showed a slowdown of only 1.7, against its limit of 1.6.
+- The test of the table's readers showed its bug in one of two runs: the one that was confined to eight CPUs.
+- The tests of best-first memory and of the quadratic lists are scaled down to seconds, so they show the onset of the growth.
