@@ -13,8 +13,13 @@ namespace {
 /// Bounds the recursion of read_json() and of the destructor.
 constexpr std::size_t max_nesting_depth = 1000;
 
+/// The parser refuses a number that its floating-point type cannot hold, but integers of Python may be larger
+/// than a double.
+using WideJson =
+    nlohmann::basic_json<std::map, std::vector, std::string, bool, std::int64_t, std::uint64_t, long double>;
+
 /// Builds a JsonValue. nlohmann::json would round numbers of more than 64 bits.
-class JsonBuilder final : public nlohmann::json::json_sax_t {
+class JsonBuilder final : public WideJson::json_sax_t {
  public:
   JsonValue take_root() { return std::move(open_values_.front().elements.front()); }
 
@@ -26,11 +31,11 @@ class JsonBuilder final : public nlohmann::json::json_sax_t {
   bool number_unsigned(std::uint64_t value) override {
     return add_value({json_kind::integer, std::to_string(value)});
   }
-  bool number_float(double /*value*/, const std::string& text) override {
+  bool number_float(long double /*value*/, const std::string& text) override {
     return add_value({json_kind::fraction, text});
   }
   bool string(std::string& text) override { return add_value({json_kind::string, text}); }
-  bool binary(nlohmann::json::binary_t& /*value*/) override { return false; }
+  bool binary(WideJson::binary_t& /*value*/) override { return false; }
   bool start_object(std::size_t /*count*/) override { return open_value(json_kind::object); }
   bool start_array(std::size_t /*count*/) override { return open_value(json_kind::array); }
   bool end_object() override { return end_array(); }
@@ -47,7 +52,7 @@ class JsonBuilder final : public nlohmann::json::json_sax_t {
   }
 
   bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
-                   const nlohmann::json::exception& error) override {
+                   const WideJson::exception& error) override {
     const std::string_view message = error.what();  // It starts with the name of the exception.
     throw InputError(fmt::format("invalid JSON:{}", message.substr(message.find(']') + 1)));
   }
@@ -113,7 +118,7 @@ const JsonValue& JsonValue::get_member(std::string_view key) const {
 
 JsonValue parse_json(std::string_view text) {
   JsonBuilder builder;
-  nlohmann::json::sax_parse(decode_text_file(text), &builder);
+  WideJson::sax_parse(decode_text_file(text), &builder);
   return builder.take_root();
 }
 

@@ -267,7 +267,7 @@ def test_bound_beyond_the_precision_of_a_float_is_exact(goal, offset, make_bound
     assert lifeline.run(search, workers=1).result.optimum == offset + 8 * search.sign
 
 
-@pytest.mark.parametrize("bit_count", [70])
+@pytest.mark.parametrize("bit_count", [70, 2000])
 def test_initial_solution_may_hold_a_large_integer(tmp_path, bit_count):
     witness = [2**bit_count - 1, -(2**bit_count) + 1, 2.0**70, math.pi]
 
