@@ -8,6 +8,14 @@ namespace {
 /// The time in which a joiner must have become a replica and a voter where one was missing.
 constexpr Duration integration_time = 1s;
 
+/// The granularity with which an overload extends the impairment of a crashed process.
+constexpr Duration overload_step = 10ms;
+
+/// Every other fault names its processes.
+bool is_overload(const FaultBudget::Fault& fault) {
+  return fault.processes.empty();
+}
+
 /// A process with little memory may hold no replica of another's shard.
 bool is_small(const Process& process) {
   return process.get_spec().memory_limit_bytes < unlimited_memory_bytes;
@@ -47,6 +55,22 @@ void FaultBudget::record_fault(const Fault& fault) {
     Impairment& impairment = impairments_[process->get_index()];
     impairment.end_time = std::max(impairment.end_time, now + fault.duration);
     impairment.is_crash = impairment.is_crash || fault.is_crash;
+  }
+  if (!is_overload(fault)) {
+    return;
+  }
+  // The repair time of a crash does not elapse during an overload, which stretches the lease (R250) and can
+  // leave no bandwidth for a new replica.
+  const auto extend_crash_impairments = [this] {
+    for (auto& [index, impairment] : impairments_) {
+      if (impairment.is_crash && is_repairing(impairment.end_time) &&
+          impairment.end_time + overload_step <= cluster_->get_time()) {
+        impairment.end_time += overload_step;
+      }
+    }
+  };
+  for (Duration delay = overload_step; delay <= fault.duration; delay += overload_step) {
+    cluster_->get_events().schedule_after(delay, extend_crash_impairments);
   }
 }
 

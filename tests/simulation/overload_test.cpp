@@ -141,6 +141,49 @@ TEST_P(Overload, R250LeaseAppliesAgainAfterTheCongestion) {
   expect_no_eviction();
 }
 
+TEST_P(Overload, CrashIsRepairedWithinTheRepairTimeAfterTheOverload) {
+  get_settings().job.replica_count = 2;
+  start_run(10, 30s);
+  const FaultBudget& budget = get_faults().get_budget();
+  const Duration overload_duration = 2s + budget.get_repair_time() + 1s;
+  delay_packets(overload_duration, 250ms);
+  get_cluster().run_for(2s);
+  Process& first_victim = *get_non_voters().front();
+  const NodeId first_id = first_victim.get_id();
+  const ProcessList replicas = get_processes(get_config(get_task_shard(first_victim)).replicas);
+  ASSERT_EQ(replicas.size(), 2);
+  const FaultBudget::Fault second_crash{.processes = {replicas.back()}, .is_crash = true};
+  get_faults().crash_processes({&first_victim}, CloseMode::silent);
+
+  // The stretched lease has not expired, so a second crash would lose the shard.
+  get_cluster().run_for(overload_duration - 2s);
+  ASSERT_NE(get_view().find_member(first_id), nullptr);
+  get_cluster().run_for(budget.get_repair_time() - 100ms);
+  EXPECT_FALSE(budget.covers_fault(second_crash));
+  get_cluster().run_for(100ms);
+  ASSERT_TRUE(budget.covers_fault(second_crash));
+  get_faults().crash_processes({replicas.back()}, CloseMode::silent);
+  expect_no_eviction();
+}
+
+TEST_P(Overload, ExtendsTheRepairTimeOfAnEarlierCrashOnlyByItsDuration) {
+  get_settings().job.replica_count = 2;
+  start_run(10, 20s);
+  const FaultBudget& budget = get_faults().get_budget();
+  const FaultBudget::Fault second_crash{.processes = {&get_coordinator()}, .is_crash = true};
+  get_faults().crash_processes({get_non_voters().front()}, CloseMode::silent);
+  get_cluster().run_for(1s);
+  delay_packets(2s, 50ms);
+  get_cluster().run_for(budget.get_repair_time() + 1s - 100ms);
+  EXPECT_FALSE(budget.covers_fault(second_crash));
+  get_cluster().run_for(100ms);
+  EXPECT_TRUE(budget.covers_fault(second_crash));
+  delay_packets(2s, 50ms);
+  get_cluster().run_for(1s);
+  EXPECT_TRUE(budget.covers_fault(second_crash));
+  expect_no_eviction();
+}
+
 /// The round trips, and the gaps between the replies to probes, differ much between seeds.
 using SaturatedLinks = Overload;
 
