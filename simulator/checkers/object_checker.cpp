@@ -1,6 +1,7 @@
 #include "checkers/object_checker.hpp"
 
 #include "core/check.hpp"
+#include "model/transient_write_error.hpp"
 #include "object_store/object_machine.hpp"
 
 namespace lifeline::detail::simulator {
@@ -15,7 +16,7 @@ constexpr Duration max_client_wait = 30s;
 constexpr Duration max_snapshot_start_delay = 10s;
 
 /// Within one wait of a client. Its session, the batches before its own, a `bind` and a split can each need
-/// the running snapshot and the next.
+/// the running snapshot and the next. Attempts that fail by a transient error of the model disk do not count.
 constexpr std::ptrdiff_t max_snapshot_count = 12;
 
 /// Likewise. The second saves the tasks that leavers have finished during the first.
@@ -239,6 +240,9 @@ void ObjectChecker::on_view(const View& view) {
     pause_end_time_ =
         cluster_->get_time() +
         (view.recovery.is_snapshot_failing() ? duration : std::min(duration, shorter_duration * 3 / 2));
+    if (view.recovery.failure.cause.ends_with(format_transient_write_error(settled_snapshot_))) {
+      start_times_[settled_snapshot_] = Time::min();  // It then counts in no client's wait.
+    }
   }
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/check.hpp"
+#include "model/transient_write_error.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -271,10 +272,13 @@ Time ModelStore::occupy_disk(Duration duration) {
 }
 
 void ModelStore::start_write(StoreCompletion completion, std::function<void()> make_durable) {
-  if (random_->draw_boolean(directory_->get_conditions().failure_probability) ||
-      (completion.kind == StoreCompletion::Kind::section &&
-       directory_->get_conditions().fails_shard_writes)) {
-    completion.error = "no space left on the simulated device";
+  const DiskConditions& conditions = directory_->get_conditions();
+  const bool fails_always =
+      conditions.failure_probability >= 1 ||
+      (completion.kind == StoreCompletion::Kind::section && conditions.fails_shard_writes);
+  if (random_->draw_boolean(conditions.failure_probability) || fails_always) {
+    completion.error = fails_always ? "no space left on the simulated device"
+                                    : format_transient_write_error(completion.snapshot);
   }
   events_->schedule_at(draw_completion_time(), [this, completion, make_durable = std::move(make_durable)] {
     if ((!completion.error && !is_shut_down_) || random_->draw_boolean(0.5)) {

@@ -265,6 +265,20 @@ TEST_P(ClientWaits, TrialsOfTasksStarveNoClient) {
   wait_until([&] { return task.count_acknowledged_calls() >= record_count; });
 }
 
+TEST_P(ClientWaits, TransientWriteErrorsInManySnapshotsPassTheChecker) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.snapshot_interval = 700ms;
+  get_directory().get_conditions().failure_probability = 0.9;
+  start_run(3, 70s);
+  get_objects().start_traffic(100ms);
+  get_cluster().run_for(60s);
+  ASSERT_EQ(get_objects().get_reply_count(), 0);
+  ASSERT_GT(get_view().recovery.failure.snapshot, 12);
+  get_directory().get_conditions() = {};
+  wait_until([&] { return get_objects().get_reply_count() > 0; });
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(ClientWaits, SlowUpdatesOfOtherShardsDelayNoTask) {
   EXPECT_TRUE(read_beside_slow_updates(false));
 }

@@ -245,6 +245,27 @@ TEST_P(Mutations, UnansweredClientAfterThePauseOfASlowSnapshotIsCaught) {
               testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));
 }
 
+TEST_P(Mutations, UnansweredClientBesideTransientWriteErrorsIsCaught) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.snapshot_interval = 700ms;
+  get_settings().job.object_shard_count = 2;  // With 64 shards, only 3% of the snapshots would succeed.
+  start_run(3, 600s);
+  get_objects().start_traffic(100ms);
+  get_cluster().run_for(1s);
+  get_directory().get_conditions().failure_probability = 0.05;
+  get_cluster().get_network().add_interceptor(
+      [](Packet& packet) { packet.is_dropped = packet.get_type() == MessageType::object_reply; });
+  // A client may wait for 12 snapshots without an injected error, and then for 30 s.
+  get_cluster().run_for(1s);
+  for (int saved_count = 0; saved_count < 14; ++saved_count) {
+    const SnapshotId saved_snapshot = get_view().recovery.saved_snapshot;
+    wait_until([&] { return get_view().recovery.saved_snapshot > saved_snapshot; });
+  }
+  EXPECT_THAT([this] { get_cluster().run_for(31s); },
+              testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));
+  EXPECT_GT(get_view().recovery.failure.snapshot, 0);
+}
+
 TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
   get_settings().workload.uses_objects = true;
   start_run(3, 200s);
