@@ -48,7 +48,9 @@ def forgets_result(function: Any) -> bool:
     returns_none = {
         instruction.argval is None
         if instruction.opname == "RETURN_CONST"
-        else (previous.opname, previous.argval, instruction.is_jump_target) == ("LOAD_CONST", None, False)
+        else previous.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT")  # Python 3.15 has the latter for None.
+        and previous.argrepr == "None"
+        and not instruction.is_jump_target
         for previous, instruction in zip(instructions, instructions[1:])
         if instruction.opname in ("RETURN_VALUE", "RETURN_CONST")
     }
