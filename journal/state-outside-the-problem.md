@@ -19,7 +19,10 @@ singleton that the parser fills after its construction. So the linker wraps `__c
 
 A stripped executable has no list of variables. Parsing has no runtime threads beside it, so the check there hashes `.data` and `.bss` whole, less the exported variables, and follows pointers only into blocks that existed before `run_main`.
 
-It still misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
+Stripped shared libraries are exempt, since a parser that reads its input with SQLite changes that library's variables. So `srand` is missed, and so is an initializer that depends on an argument.
+A write of `make_root` is not checked yet: that check would run beside the node's threads, in each round, over tables that `make_search` has filled.
+
+It also misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
 
 ## The role of a node
 
@@ -30,7 +33,10 @@ The node's arguments now travel in its environment, valid only for a direct chil
 |---|---|
 | Always `node ...` | `main` loses its own options, and computes another result. |
 | Always the launcher's | `ps` cannot tell nodes from launchers, and a `main` that prepares files unless it sees `node` would do so in every node. |
-| **The launcher's, unless `main` has passed on its own unchanged** | Chosen. A `main` with options of its own must change `argv`, since the parser rejects unknown words. |
+| The launcher's, unless `main` has passed on its own unchanged | Built first, and wrong twice. A tester's sweep tested for `node`, no longer saw it, and truncated its summary file in every node. And a `main` can read `argv[argc - 1]` without changing it. |
+| **The launcher's, with `node` in place of the subcommand** | Chosen. A `main` that has made up the subcommand gets `node ...`, and is refused if it does not pass that on. |
+
+A `main` that has read standard input is refused, since its nodes would find the end of the file.
 
 A node serves in its first call of `run_main`. Replaying the earlier calls of a sweep would repeat what `main` does between them, such as appending to a summary. So a later `run` is accepted only with the first call's type and
 static variables. That admits a sweep over arguments, and refuses one over a global variable by its name.

@@ -118,7 +118,12 @@ void parse_instance_arguments(const Program& program, const std::string& path, c
 void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings) {
   const auto parse = [&] { return program.parse_problem(values); };
   const bool is_parsed_by_all_workers = values.empty() && !needs_worker_processes(program);
-  settings.problem = is_parsed_by_all_workers ? parse() : parse_with_static_check(program, parse);
+  if (is_parsed_by_all_workers) {
+    settings.problem = parse();
+  }
+  // Without a parser to check, this only records the variables for a later call of `run_main`.
+  settings.problem = parse_with_static_check(
+      program, [&] { return is_parsed_by_all_workers ? *settings.problem : parse(); });
   settings.invocation = make_invocation(program, values);
   std::string solution_path = read_solution_path(program, *settings.problem);
   const bool has_directory = !settings.job_directory.empty() && settings.is_job_directory_current();

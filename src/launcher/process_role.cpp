@@ -4,11 +4,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 #include <optional>
 #include <ranges>
 
 #include "launcher/child_processes.hpp"
+#include "os/console.hpp"
+#include "os/exit_code.hpp"
 #include "os/system.hpp"
 #include "program/parser_check.hpp"
 
@@ -24,8 +27,8 @@ struct MainCalls {
   std::string first_type_name;
   std::string type_name;
   unsigned count = 0;
-  /// The children's `main` needs the process's own command line, since it has not just passed that on.
-  bool has_own_arguments = false;
+  std::string subcommand;  ///< Empty for an interpreted program, whose `main` is the library's.
+  bool has_read_input = false;
   bool is_child = false;
   int exit_code = 0;
 };
@@ -35,8 +38,13 @@ MainCalls& get_main_calls() {
   return calls;
 }
 
-bool have_equal_arguments(const std::vector<std::string>& first, const std::vector<std::string>& second) {
-  return std::ranges::equal(first | std::views::drop(1), second | std::views::drop(1));
+/// Returns the index of the current call's subcommand in `command_line`, unless `main` has made it up.
+std::optional<std::size_t> find_own_subcommand(const std::vector<std::string>& command_line) {
+  const std::string& subcommand = get_main_calls().subcommand;
+  const auto word = std::ranges::find(command_line | std::views::drop(1), subcommand);
+  return subcommand.empty() || word == command_line.end()
+             ? std::nullopt
+             : std::optional<std::size_t>(word - command_line.begin());
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): the runtime has started no thread yet, or has ended its work.
@@ -64,24 +72,35 @@ std::vector<std::string> begin_main_call(const Program& program, std::vector<std
   calls.type_name = program.get_type_name();
   if (++calls.count == 1) {
     calls.first_type_name = calls.type_name;
+    calls.has_read_input = stdin->_IO_buf_base != nullptr;
   }
-  const bool is_interpreted = !program.get_template_command().empty();
-  if (std::optional<std::vector<std::string>> child_words = take_child_arguments()) {
-    calls.is_child = true;
-    child_words->front() = words.at(0);
-    words = *std::move(child_words);
+  const std::string subcommand = words.size() > 1 ? words[1] : "";
+  calls.subcommand = program.get_template_command().empty() ? subcommand : "";
+  std::optional<std::vector<std::string>> child_words = take_child_arguments();
+  if (!child_words) {
+    return words;
   }
-  calls.has_own_arguments = !is_interpreted && !have_equal_arguments(words, read_own_command_line());
-  return words;
+  if (subcommand != child_words->at(1)) {
+    print_diagnostic(
+        "`main` runs again in each node, and has passed other arguments to `run_main` than the node's. Begin "
+        "it "
+        "with `if (argc > 1) return lifeline::run_main<Problem>(argc, argv);`, or test for `argv[1]` = "
+        "\"node\"");
+    std::exit(to_number(ExitCode::bad_input));
+  }
+  calls.is_child = true;
+  child_words->front() = words.front();
+  return *std::move(child_words);
 }
 
-int end_main_call(int exit_code) {
+void end_main_call(const Program& program, int exit_code) {
   MainCalls& calls = get_main_calls();
   calls.exit_code = exit_code;
-  if (calls.is_child && calls.has_own_arguments) {
-    std::exit(exit_code);
+  // If the subcommand of `sequential` is the user's, no later call starts nodes.
+  const bool may_launch = calls.subcommand != "sequential" || !find_own_subcommand(read_own_command_line());
+  if (program.get_search_fingerprint() && may_launch && calls.subcommand != "node") {
+    accept_static_variables();
   }
-  return exit_code;
 }
 
 // NOLINTEND(concurrency-mt-unsafe)
@@ -93,6 +112,11 @@ void require_reproducible_main_call() {
         "the nodes of this job would run `main` up to its first call of `run_main`, which has another "
         "problem "
         "type; start each job as a process of its own");
+  }
+  if (calls.has_read_input && find_own_subcommand(read_own_command_line())) {
+    throw InputError(
+        "`main` has read from standard input, which it cannot read again in each node; make that input an "
+        "argument of the problem, as with `add_file` and /dev/stdin");
   }
   if (calls.count > 1) {
     require_initial_static_variables();
@@ -109,8 +133,10 @@ ChildCommand make_child_command(const std::vector<std::string>& arguments) {
   for (char** entry = environ; *entry != nullptr; ++entry) {
     command.environment.emplace_back(*entry);
   }
-  if (get_main_calls().has_own_arguments) {
-    std::ranges::copy(read_own_command_line() | std::views::drop(1), std::back_inserter(command.arguments));
+  std::vector<std::string> command_line = read_own_command_line();
+  if (const std::optional<std::size_t> index = find_own_subcommand(command_line)) {
+    command_line[*index] = arguments.front();
+    std::ranges::copy(command_line | std::views::drop(1), std::back_inserter(command.arguments));
   } else {
     std::ranges::copy(arguments, std::back_inserter(command.arguments));
   }

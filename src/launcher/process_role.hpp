@@ -19,17 +19,18 @@ struct ChildCommand {
 /// A launcher's child serves only in its first call of `run_main`.
 void exit_if_child_has_served();
 
-/// Begins a call of `run_main`, whose `words` are those from `main`. Returns the words to act on.
+/// Begins a call of `run_main`, whose `words` are those from `main`. Returns the words to act on. Exits in a
+/// child whose `main` acts like the launcher's.
 std::vector<std::string> begin_main_call(const Program& program, std::vector<std::string> words);
 
-/// Returns `exit_code`, or exits with it if `main` would take this node for the launcher.
-int end_main_call(int exit_code);
+void end_main_call(const Program& program, int exit_code);
 
 /// Throws InputError unless a child process would reach its first call of `run_main` with the problem type
 /// and the static variables of the current call.
 void require_reproducible_main_call();
 
-/// Returns the command of a child process that runs the subcommand in `arguments`.
+/// Returns the command of a child process that runs the subcommand in `arguments`. Its `main` sees the
+/// command line of this process with that subcommand, or `arguments` if that has none.
 ChildCommand make_child_command(const std::vector<std::string>& arguments);
 
 }  // namespace lifeline::detail

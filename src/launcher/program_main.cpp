@@ -524,7 +524,8 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   int exit_code = 0;
   const auto run_command = [&] { exit_code = run_subcommand(program, words); };
   value_size <= max_main_value_size ? run_command() : call_on_new_stack(run_command);
-  return end_main_call(exit_code);
+  end_main_call(*program, exit_code);
+  return exit_code;
 }
 
 }  // namespace lifeline::detail

@@ -73,7 +73,7 @@ bool is_runtime_variable(const std::string& mangled_name) {
     return true;
   }
   if (!name.starts_with("_Z")) {
-    return name.starts_with("__gcov") || name.starts_with("__prof");
+    return name.starts_with("__gcov") || name.starts_with("__prof") || name.starts_with("__libc_");
   }
   // These letters introduce a guard variable, a temporary, a local name and a nested name.
   name.remove_prefix(std::min(name.find_first_not_of("_GVRZNKO"), name.size()));
@@ -218,6 +218,9 @@ std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sect
     return std::nullopt;
   }
   for (const ProgramObject& object : objects) {
+    if (accepts_sections && &object != &objects.front() && !object.file.has_symbol_table()) {
+      continue;
+    }
     bool follows_program = false;
     for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
       follows_program |= is_library_local(variable);

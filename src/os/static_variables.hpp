@@ -18,7 +18,8 @@ class StaticVariables {
   static std::optional<StaticVariables> record_values();
 
   /// The same, but in a stripped executable it records the data sections, which include the runtime's own
-  /// variables. Those are only comparable while none of the runtime's threads is running.
+  /// variables. It omits stripped libraries, such as those of the system. Sections are only comparable while
+  /// none of the runtime's threads is running.
   static std::optional<StaticVariables> record_values_or_sections();
 
   /// False if this holds sections.

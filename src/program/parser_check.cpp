@@ -13,8 +13,13 @@
 namespace lifeline::detail {
 namespace {
 
-/// In a stripped executable that contains the standard library, the caches of this facet have no name.
-void fill_locale_caches() {
+/// In a stripped executable that contains the standard library, the caches of this facet and of the unwinder
+/// have no name.
+void fill_library_caches() {
+  try {
+    throw InputError("");
+  } catch (const InputError&) {  // NOLINT(bugprone-empty-catch)
+  }
   const auto& facet = std::use_facet<std::ctype<char>>(std::locale::classic());
   std::array<char, 256> characters{};
   std::iota(characters.begin(), characters.end(), char{0});
@@ -52,9 +57,8 @@ class ParserCheck {
     if (changed_variable_) {
       throw InputError(fmt::format(
           "{} has changed in a parser of the arguments or in `validate`. The nodes receive only the fields "
-          "of "
-          "the problem, so store the value in one. To fill static variables on every node, copy it there in "
-          "`make_search`, and list them in `get_derived_data`",
+          "of the problem, so store the value, or the path of its file, in one. Code that needs static "
+          "variables belongs in `make_search`, with those that tasks read in `get_derived_data`",
           *changed_variable_));
     }
     return std::move(values_);
@@ -67,7 +71,7 @@ class ParserCheck {
 };
 
 /// Never destroyed, since `main` may call `run_main` from an exit handler.
-constinit const StaticVariables* initial_values = nullptr;
+constinit StaticVariables* initial_values = nullptr;
 
 }  // namespace
 
@@ -76,7 +80,7 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
     return parse();  // The parsers of an interpreted search are the library's.
   }
   const int rounding_mode = std::fegetround();
-  fill_locale_caches();
+  fill_library_caches();
   std::optional<StaticVariables> values = StaticVariables::record_values_or_sections();
   std::optional<ParserCheck> check;
   if (values) {
@@ -107,6 +111,12 @@ void require_initial_static_variables() {
                     "to that call. Pass the value as an argument of the problem, or start each job as a "
                     "process of its own",
                     *variable, initial_values != nullptr ? "has" : "have"));
+  }
+}
+
+void accept_static_variables() {
+  if (initial_values != nullptr) {
+    initial_values->update_values();
   }
 }
 

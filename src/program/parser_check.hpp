@@ -16,6 +16,9 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
 /// process, or if that is unknown.
 void require_initial_static_variables();
 
+/// Makes the present values the initial ones, after user code of the search has run in this process.
+void accept_static_variables();
+
 /// Between these two calls, which may nest, the calling thread's writes are not those of a parser.
 void suspend_parser_check();
 void resume_parser_check();

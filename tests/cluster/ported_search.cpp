@@ -26,6 +26,7 @@ long global_weight = 0;
 bool global_flag = false;
 std::vector<long> global_weights(64);
 std::vector<long> appended_weights;
+long search_count = 0;
 thread_local long thread_weight = 0;
 std::atomic<bool> is_solver_interrupted = false;
 // NOLINTEND(*-avoid-non-const-global-variables, cert-err58-cpp)
@@ -80,11 +81,17 @@ struct LeafSum {
   long weight;
   std::string library;
 
-  [[nodiscard]] Task make_root() const { return height; }
+  [[nodiscard]] Task make_root() const {
+    if (library == "root") {
+      global_weight = 1;
+    }
+    return height;
+  }
 
   void execute(Task task, lifeline::Context<LeafSum>& context) const {
     if (task == 0) {
-      const bool has_solver = !library.empty() && library != "rounding";
+      const bool has_solver =
+          !library.empty() && library != "rounding" && library != "counting" && library != "root";
       return context.add(has_solver ? run_solver(library)
                                     : weight + sum_static_weights() + count_upward_roundings());
     }
@@ -133,6 +140,16 @@ struct Problem {
       appended_weights.push_back(1);
     } else if (storage == "singleton") {
       get_singleton().push_back(1);
+    } else if (storage == "thread") {
+      std::thread([this] { weight = 1; }).join();
+    } else if (storage == "exception") {
+      try {
+        weight = std::stol(storage);
+      } catch (const std::invalid_argument&) {
+        weight = 1;
+      }
+    } else if (storage == "initializer") {
+      [[maybe_unused]] static const long initialized_weight = global_weight = 1;
     } else if (storage == "rounding") {
       std::fesetround(FE_UPWARD);
     }
@@ -153,6 +170,7 @@ struct Problem {
     if (library == "rounding") {
       std::fesetround(FE_UPWARD);
     }
+    search_count += library == "counting" ? 1 : 0;
     return search;
   }
 
@@ -191,7 +209,9 @@ struct ThreadLocalProblem {
 };
 
 int run_fixed_job(const char* program, const char* height) {
-  const std::array arguments{program, "run", "--nodes", "2", "--workers", "1", height};
+  const std::string directory = std::string("job-") + height;
+  const std::array arguments{program,           "run",       "--nodes",  "2",   "--workers", "1", "--job-dir",
+                             directory.c_str(), "--library", "counting", height};
   return lifeline::run_main<Problem<2>>(static_cast<int>(arguments.size()), arguments.data());
 }
 
@@ -213,8 +233,12 @@ int main(int argc, char** argv) {
   if (is_nested_too_deeply()) {
     return 3;
   }
-  if (form == "sweep" || form == "global_sweep") {
+  if (form.ends_with("sweep")) {
     global_weight = 1;
+    if (argc > 1 && form != "naive_sweep") {
+      return lifeline::run_main<Problem<2>>(argc, argv);
+    }
+    std::ofstream("preparations", std::ios::app) << '+';
     const int exit_code = run_fixed_job(argv[0], "4");
     std::cout << "between the jobs\n" << std::flush;
     global_weight = form == "sweep" ? 1 : 2;
@@ -231,6 +255,12 @@ int main(int argc, char** argv) {
   }
   if (form == "thread_local") {
     return lifeline::run_main<ThreadLocalProblem>(argc, argv);
+  }
+  if (form == "last_argument") {
+    global_weight = std::stol(argv[argc - 1]);
+  }
+  if (form == "standard_input") {
+    std::cin >> global_weight;
   }
   if (form == "environment") {
     global_weight = std::stol(std::getenv("WEIGHT"));  // NOLINT(concurrency-mt-unsafe)

@@ -68,8 +68,9 @@ def test_static_target_of_an_argument_is_refused(cluster, program, option):
     assert_refusal(cluster.run_process(program, *RUN, 4, *option), 2, f"{option[0]}: the target")
 
 
-def test_parser_may_use_static_constants_streams_and_mapped_files(cluster, program):
-    path = write_file(cluster, "storage", "field\n")
+@pytest.mark.parametrize("storage", ["field", "thread", "exception"])
+def test_parser_may_use_static_constants_streams_and_mapped_files(cluster, program, storage):
+    path = write_file(cluster, "storage", f"{storage}\n")
     assert_output(cluster.run_process(program, *RUN, 4, "--file", path, "--storage", path), "16\n")
 
 
@@ -89,7 +90,24 @@ def test_tasks_have_the_rounding_mode_of_make_search(cluster, monkeypatch, has_w
 
 def test_main_with_fixed_arguments_runs_each_job_once(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "sweep")
-    assert_output(cluster.run_process(PROGRAM), "16\nbetween the jobs\n32\n")
+    for count in (1, 2):  # The second sweep finds both results.
+        assert_output(cluster.run_process(PROGRAM), "16\nbetween the jobs\n32\n")
+        assert (cluster.directory / "preparations").read_text() == "+" * count
+
+
+def test_main_that_starts_a_launcher_in_a_node_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "naive_sweep")
+    assert_refusal(cluster.run_process(PROGRAM), 2, "`main` runs again in each node", "between the jobs\n")
+
+
+def test_main_of_a_node_sees_the_arguments_of_the_launcher(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "last_argument")
+    assert_output(cluster.run_process(PROGRAM, *RUN, 4), "64\n")
+
+
+def test_main_that_reads_standard_input_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "standard_input")
+    assert_refusal(cluster.run_process(PROGRAM, *RUN, 4), 2, "has read from standard input")
 
 
 def test_later_job_is_refused_if_main_has_changed_a_static_variable(cluster, monkeypatch):

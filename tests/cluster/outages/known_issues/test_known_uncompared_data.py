@@ -55,3 +55,22 @@ def test_instances_with_a_declaration_share_no_table(cluster, monkeypatch):
     if "has changed in a task" not in process.read_stderr():
         results = [line["result"] for line in json.loads(process.read_stdout())["result"]["instances"]]
         assert_promise(results == [2, 3], results, results == [2, 2])
+
+
+@mark_known_issue("writes inside the initializer of a static variable are exempt", is_deterministic=True)
+def test_parser_that_writes_inside_a_static_initializer_is_refused(cluster):
+    (cluster.directory / "storage").write_text("initializer" if HAS_TRIGGER else "field")
+    process = cluster.run_process("ported-search", "run", "--workers", 1, 4, "--storage", "storage")
+    if "has changed in a parser" not in process.read_stderr():
+        assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
+
+
+@mark_known_issue("`make_root` runs on one node, and its writes are not checked", is_deterministic=False)
+def test_static_variable_that_make_root_sets_reaches_all_nodes(cluster):
+    """With worker processes, each has the variables of a node of its own."""
+    if HAS_TRIGGER:
+        cluster.command_prefix = ["env", "LIFELINE_WORKER_PROCESSES=1"]
+    process = cluster.run_process("ported-search", "run", "--workers", 2, 24, "--library", "root")
+    if "static variable" not in process.read_stderr():
+        result = int(process.read_stdout())
+        assert_promise(result == 2**24, f"the result is {result}", result < 2**24)
