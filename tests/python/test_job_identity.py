@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 import lifeline
+from outages.known_issues.known_issue import assert_promise, mark_known_issue
 from processes import wait_until
 from support import Calls, Leaves, get_throttle_path, list_job_processes, start_node, wait_for_busy_members
 
@@ -258,7 +259,7 @@ def test_rebuilt_library_needs_accept_build(tmp_path, statements, task_statement
     assert "libenergy.so has changed" in run_python(tmp_path, "script.py")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the caller cannot know the library")
+@mark_known_issue("the caller cannot know the library", is_deterministic=True)
 def test_rebuilt_library_that_only_a_task_finds_is_refused(tmp_path):
     write_script(tmp_path, "ctypes.CDLL(glob.glob('./*.s?')[0]).get_weight()", "import ctypes, glob")
     outputs = []
@@ -266,9 +267,7 @@ def test_rebuilt_library_that_only_a_task_finds_is_refused(tmp_path):
         compile_library(tmp_path / "libenergy.so", f"int get_weight() {{ return {weight}; }}")
         outputs.append(run_python(tmp_path, "script.py"))
     assert outputs[0] == str(LEAF_COUNT)
-    if outputs[1] == outputs[0]:
-        pytest.fail("the call returns the result of the earlier library")
-    assert "libenergy.so" in outputs[1]
+    assert_promise("libenergy.so" in outputs[1], f"the call returns {outputs[1]}", outputs[1] == outputs[0])
 
 
 @pytest.mark.parametrize("directory_name", ["own", "site-packages"])
