@@ -36,6 +36,8 @@ A leaver now waits for speculative chunks only if the job's checkpoints are larg
 
 No checkpoint waits for the split (R8), so the next one may be the first to have it. A crash thus repeats up to two intervals. A task that first polls after a long step splits only every ten steps.
 
+The first version had no backoff, so a task that restarted its interrupted call never ended ([bug](bugs/split-by-age-never-ends.md)).
+
 ## Cost
 
 | Path | Before | After |

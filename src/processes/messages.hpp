@@ -94,6 +94,7 @@ struct ProcessTasks {
   std::optional<std::uint32_t> expected_signal;  ///< Empty if the node's signals do not concern the batch.
   std::uint64_t execution_number = 0;
   Duration split_time{};  ///< Since the epoch of the clock, which all processes share.
+  Duration start_time{};  ///< Likewise.
 };
 
 struct SplitShares {

@@ -61,7 +61,8 @@ class ProxyBag final : public WorkerBag {
                                    .expected_signal =
                                        is_signaled ? std::optional(condition.expected_signal) : std::nullopt,
                                    .execution_number = condition.execution_number,
-                                   .split_time = condition.split_time.time_since_epoch()})
+                                   .split_time = condition.split_time.time_since_epoch(),
+                                   .start_time = condition.start_time.time_since_epoch()})
         .task_count;
   }
 

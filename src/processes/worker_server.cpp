@@ -73,7 +73,7 @@ class WorkerServer {
         .inspection_mutex = &inspection_mutex_,
         .task_signals = request.expected_signal ? &signals_->task_signals : nullptr,
         .execution_number = request.execution_number,
-        .start_time = WorkerClock::now(),
+        .start_time = WorkerClock::time_point(request.start_time),
         .split_time = WorkerClock::time_point(request.split_time)};
     origin_.running_bag = bag_.get();
     const std::uint64_t task_count = bag_->process_tasks(condition);

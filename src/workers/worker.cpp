@@ -193,6 +193,7 @@ void Worker::start_chunk(const Assignment& assignment) {
     bag_ = program_->make_bag(*assignment.phase, service_.get());
     phase_ = assignment.phase;
     pacing_.begin_phase(time_);
+    split_backoff_ = {};
   }
   // The scheduler counts the wait only until the grant, and unaccounted time is reported as repeated work.
   statistics_.waiting_worker_ns += count_nanoseconds(std::min(idle_duration, time_ - assignment.grant_time));
@@ -407,7 +408,8 @@ void Worker::run_batch(std::uint32_t signal) {
                                  .inspection_mutex = &inspection_mutex_,
                                  .task_signals = &requests_->get_task_signals(),
                                  .execution_number = phase_->execution_number,
-                                 .start_time = time_};
+                                 .start_time = split_backoff_.get_start_time(time_)};
+  const std::uint64_t bag_size = bag_->estimate_encoded_size();
   if (!is_isolated_ && bag_->allows_inspection() && !has_confirmations()) {
     batch_state_ = BatchState::running;
   }
@@ -430,6 +432,9 @@ void Worker::run_batch(std::uint32_t signal) {
     bag_->remove_released_tasks();
     statistics_.task_count -= published_task_count_;
     is_isolated_ = true;
+  } else if (duration >= SplitBackoff::min_batch_duration) {
+    split_backoff_.record_long_batch(duration, origin_.chunk.get_view(), bag_size,
+                                     bag_->estimate_encoded_size());
   }
   retry_plan_.task_count -= std::min(retry_plan_.task_count, std::max<std::uint64_t>(task_count, 1));
 }

@@ -9,6 +9,7 @@
 #include "wire/user_code.hpp"
 #include "workers/result_compactor.hpp"
 #include "workers/shared_scheduler.hpp"
+#include "workers/split_backoff.hpp"
 #include "workers/worker_pacing.hpp"
 
 namespace lifeline::detail {
@@ -95,6 +96,7 @@ class Worker final : private WaitListener {
   WorkerClock::time_point time_;
   WorkerClock::time_point next_size_report_time_;
   WorkerPacing pacing_;
+  SplitBackoff split_backoff_;
   ResultCompactor compactor_;
 };
 

@@ -19,6 +19,7 @@ struct StoppingSearch {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
     bool is_root = false;
+    std::uint32_t attempt_count = 0;
   };
   using Result = std::uint64_t;
   struct Round {
@@ -54,7 +55,10 @@ struct StoppingSearch {
   lifeline::InputFile input;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("mode", "steps, table-steps, input-steps, finish-after-chain or finish-after-keys", mode);
+    arguments.add("mode",
+                  "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, restart, "
+                  "restart-with-count, restart-with-sibling or double-register",
+                  mode);
     arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
     arguments.add("log", "Gets the index of each completed step. LOG.workers gets the lines of workers",
                   log_path);
@@ -77,6 +81,11 @@ struct StoppingSearch {
       run_keyed_task(task, context);
     } else if (mode == "input-steps") {
       store_inputs(task, context);
+    } else if (mode == "double-register") {  // For clients that need this type in the job's program.
+      lifeline::GlobalRef<lifeline::Register<double>>("unused").create(context, 0.0);
+      std::this_thread::sleep_for(1h);
+    } else if (mode.starts_with("restart")) {
+      run_restarting_task(task, context);
     } else {
       run_steps(task, context);
     }
@@ -95,6 +104,22 @@ struct StoppingSearch {
       std::ofstream(log_path, std::ios::app) << step << '\n';
       context.add(mode == "table-steps" ? values.get_or_insert(context, step, 1U) : 1);
     }
+  }
+
+  /// A split discards all steps, as an interrupted call of a solver does.
+  void run_restarting_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    const auto end_time = std::chrono::steady_clock::now() + std::chrono::milliseconds(task.end * step_ms);
+    while (std::chrono::steady_clock::now() < end_time) {
+      if (context.should_split()) {
+        if (mode == "restart-with-sibling") {
+          context.spawn({});
+        }
+        const std::uint32_t attempt_count = mode == "restart-with-count" ? task.attempt_count + 1 : 0;
+        return context.spawn({.end = task.end, .attempt_count = attempt_count});
+      }
+      std::this_thread::sleep_for(1ms);
+    }
+    context.add(task.end);
   }
 
   void store_inputs(const Task& task, lifeline::Context<StoppingSearch>& context) const {

@@ -124,6 +124,13 @@ def test_task_with_a_long_preparation_does_not_split_before_it_has_worked(cluste
     assert document["statistics"]["task_count"] == reference["statistics"]["task_count"]
 
 
+@pytest.mark.usefixtures("select_worker_kind")
+@pytest.mark.parametrize("mode", ["restart", "restart-with-count", "restart-with-sibling"])
+def test_task_that_restarts_after_each_split_by_age_ends(cluster, log_path, mode):
+    options = ["--workers", 1, "--checkpoint-interval-ms", 20, "--step-ms", 10]
+    assert run_search(cluster, "run", *options, mode, 120, log_path)["result"] == 120
+
+
 def read_worker_lines(log_path):
     return collections.Counter(log_path.with_suffix(".workers").read_text().split())
 
