@@ -18,6 +18,29 @@ constexpr Duration publication_read_timeout = std::chrono::seconds(2);
 /// SolutionService spreads them over 10 s.
 constexpr unsigned max_retry_count = 40;
 
+/// A lack of space to which the job's own files contribute, so that it is not expected to end.
+class DuplicatePartError : public std::system_error {
+ public:
+  using std::system_error::system_error;
+};
+
+bool is_space_error(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+}
+
+/// A takeover copies the partial file of a run that the job directory does not own, and never deletes it.
+void check_no_duplicate_part(const SolutionParts& parts, const std::system_error& space_error) {
+  for (const SolutionParts& location : parts.list_locations()) {
+    for (std::uint32_t run_number = 1; run_number < parts.get_first_owned_run_number(); ++run_number) {
+      if (const std::filesystem::path path = location.get_part_path(run_number); has_shared_file(path)) {
+        throw DuplicatePartError(
+            space_error.code(),
+            fmt::format("the partial file has no space beside {}, from which it was copied", path.string()));
+      }
+    }
+  }
+}
+
 /// Opens `path`, which revalidates its size on NFS, and checks that it holds `min_size` to `max_size` bytes.
 void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
                      std::uint64_t max_size = UINT64_MAX) {
@@ -75,9 +98,16 @@ SolutionDigest SolutionFile::write_blocks(const SolutionWrite& write) const {
     digest.merge(compute_solution_digest(parts.emplace_back(block.get_view())));
   }
   const std::filesystem::path path = parts_.get_part_path(parts_.get_run_number());
-  const WriteIntent intent(parts_, write.offset + digest.size);
-  check_file_size(path, write.min_file_size);
-  FileDescriptor(path, range_write_flags).write_parts(write.offset, parts);
+  try {
+    const WriteIntent intent(parts_, write.offset + digest.size);
+    check_file_size(path, write.min_file_size);
+    FileDescriptor(path, range_write_flags).write_parts(write.offset, parts);
+  } catch (const std::system_error& error) {
+    if (is_space_error(error)) {
+      check_no_duplicate_part(parts_, error);
+    }
+    throw;
+  }
   return digest;
 }
 
@@ -147,9 +177,11 @@ SolutionStore::Completion DiskSolutionStore::run_operation(const SolutionFile& f
     return {.digest = operation(file)};
   } catch (const std::system_error& error) {
     const int number = error.code().value();
-    const bool is_full = number == ENOSPC || number == EDQUOT;
+    const bool is_full = is_space_error(error);
     const bool may_recover = is_full || number == EIO || number == ESTALE;
-    if (!(is_full && waits_for_space) && (!may_recover || failure_count >= max_retry_count)) {
+    const bool has_no_retry_limit =
+        is_full && waits_for_space && dynamic_cast<const DuplicatePartError*>(&error) == nullptr;
+    if (!has_no_retry_limit && (!may_recover || failure_count >= max_retry_count)) {
       return {.error = fmt::format("--solutions: {}", error.what())};
     }
     if (failure_count == 0) {
