@@ -179,13 +179,22 @@ class Client::Executor final : public detail::CallExecutor {
       }
       const detail::CallPointer probe = detail::make_call(call->key, call->type, detail::Opcode::encode_key);
       probe->on_done = [call, result = exchanged.result](const detail::Call& probed) {
-        probed.status == CallStatus::unknown_operation
-            ? detail::complete_call(*call, probed.status,
-                                    "the value equals `expected` but has other bytes, and the job's program "
-                                    "cannot compare values of this type. Use the type there, or pass the "
-                                    "value that a read returns")
-            : detail::complete_call(*call, probed.status,
-                                    probed.status == CallStatus::ok ? result : probed.result);
+        switch (probed.status) {
+          case CallStatus::unknown_operation:
+            return detail::complete_call(*call, probed.status,
+                                         "the value equals `expected` but has other bytes, and the job's "
+                                         "program cannot compare values of this type. Use the type there, "
+                                         "or pass the value that a read returns");
+          case CallStatus::ok:
+          // These concern the state after the exchange.
+          case CallStatus::not_found:
+          case CallStatus::type_mismatch:
+          case CallStatus::operation_failed:
+          case CallStatus::too_large:
+            return detail::complete_call(*call, CallStatus::ok, result);
+          default:  // The job has not answered, so the effect is unknown.
+            return detail::complete_call(*call, probed.status, probed.result);
+        }
       };
       connection_.submit_call(probe);
     };

@@ -288,6 +288,11 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   if (operation.key.address.id_high == 0 || is_hidden_group(operation.key.group)) {
     return {CallStatus::null_reference};
   }
+  // A client asks in this way whether its compare_exchange has compared values, whatever the object is now.
+  if (operation.opcode == Opcode::encode_key && operation.type != 0 &&
+      find_operation(resolve_layout_id(operation.type), Opcode::encode_key) == nullptr) {
+    return {CallStatus::unknown_operation};
+  }
   if (operation.has_failed_trial) {
     return allocation_failure;
   }

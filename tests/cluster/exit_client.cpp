@@ -1,9 +1,10 @@
 // `exit-client JOB_DIRECTORY` increments a register in main(), and again in the destructor of a static
 // object. Its client has the greatest timeout. With the further argument `fork`, forked children share
-// the client. With `exchange`, it uses a type that the job lacks.
+// the client. With `exchange`, it uses a type that the job lacks. With `exchange-nan`, it stores a NaN.
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <cstdint>
 #include <iostream>
 #include <memory>
@@ -90,10 +91,22 @@ void exchange_equal_values(const std::string& job_directory) {
   std::cout << std::get<0>(point.read(client)) << '\n';
 }
 
+/// Prints the result of the exchange, and the last value. A NaN has no key encoding.
+void exchange_for_nan(const std::string& job_directory) {
+  lifeline::Client client({.job_directory = job_directory});
+  const auto number = lifeline::GlobalRef<lifeline::Register<double>>("number").create(client, 0.0);
+  std::cout << number.compare_exchange(client, -0.0, std::nan("")) << ' ';
+  std::cout << number.read(client) << '\n';
+}
+
 }  // namespace
 
 // NOLINTNEXTLINE(bugprone-exception-escape): as above.
 int main(int argc, char** argv) {
+  if (argc == 3 && std::string_view(argv[2]) == "exchange-nan") {
+    exchange_for_nan(argv[1]);
+    return 0;
+  }
   if (argc == 3) {
     std::string_view(argv[2]) == "fork" ? increment_in_children(argv[1]) : exchange_equal_values(argv[1]);
     return 0;

@@ -68,6 +68,15 @@ def test_exchange_that_the_job_cannot_compare_does_not_seem_to_succeed(job):
     assert client.read_stdout() == "0 unknown_operation 0 1\n"
 
 
+def test_exchange_that_has_taken_effect_succeeds_whatever_it_has_stored(cluster):
+    node = cluster.start_node("double-register", 1, cluster.directory / "steps", program="stopping-search")
+    node.wait_for_event("first_task")
+    client = cluster.run_process("exit-client", cluster.job_directory, "exchange-nan")
+    client.assert_exit_code(0)
+    assert client.read_stdout() == "0 nan\n"
+    cluster.kill_processes()
+
+
 def test_client_that_starts_during_a_suspension_waits_for_the_next_run(job):
     (node,) = job.cluster.nodes
     job.run_client([{"op": "create", "name": "x", "value": 7}])
