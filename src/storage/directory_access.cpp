@@ -41,11 +41,43 @@ bool has_several_users(const std::filesystem::path& directory, const struct stat
          });
 }
 
-bool is_name_of_job(const std::string& name) {
+bool is_problem_name(const std::string& name) {
   constexpr std::size_t fingerprint_size = 32;
   constexpr std::string_view problem_prefix = "problem-";
-  return !parse_numbered_names({name}, "run-").empty() ||
-         (name.starts_with(problem_prefix) && name.size() == problem_prefix.size() + fingerprint_size);
+  return name.starts_with(problem_prefix) && name.size() == problem_prefix.size() + fingerprint_size;
+}
+
+bool is_run_name(const std::string& name) {
+  return !parse_numbered_names({name}, "run-").empty();
+}
+
+bool is_run_directory(const std::filesystem::path& path) {
+  if (!is_run_name(path.filename())) {
+    return false;
+  }
+  constexpr std::array<std::string_view, 4> run_file_names{"contacts.json", "end.json", "finished.json",
+                                                           "from-root"};
+  const std::vector<std::string> names = list_directory(path);
+  return !parse_numbered_names(names, "nonce-").empty() ||
+         !parse_numbered_names(names, "snapshot-").empty() ||
+         std::ranges::find_first_of(names, run_file_names) != names.end();
+}
+
+/// `names` are the entries of `path`.
+bool has_job(const std::filesystem::path& path, const std::vector<std::string>& names) {
+  return std::ranges::any_of(names, is_problem_name) ||
+         std::ranges::any_of(names, [&](const std::string& name) { return is_run_directory(path / name); });
+}
+
+/// Returns the first bytes of a JSON file, without the digits of its first value.
+std::string read_json_prefix(const std::filesystem::path& path) {
+  constexpr std::size_t prefix_size = 64;
+  std::string bytes(prefix_size, '\0');
+  FileDescriptor(path, O_RDONLY).read_range(0, bytes);
+  if (const std::size_t index = bytes.find(':'); index != std::string::npos) {
+    bytes.erase(index + 1, bytes.find_first_not_of("0123456789", index + 1) - (index + 1));
+  }
+  return bytes;
 }
 
 /// A node with seeds leaves some of these files without a run.
@@ -53,7 +85,7 @@ bool is_user_file(const std::filesystem::path& path) {
   constexpr std::array<std::pair<std::string_view, std::string_view>, 3> first_bytes_by_name{
       {{"progress.json", R"({"run_number":)"},
        {"timeline.jsonl", R"({"unix_time_ns":)"},
-       {"instances.jsonl", R"({"index":)"}}};
+       {"instances.jsonl", R"({"index":,"state":"f)"}}};
   if (path.filename() == "job.json") {
     const std::string text = read_file_if_present(path).value_or("");
     return !text.empty() && !parse_job_description(text);
@@ -64,9 +96,7 @@ bool is_user_file(const std::filesystem::path& path) {
   }
   for (const auto& [name, expected_bytes] : first_bytes_by_name) {
     if (path.filename() == name) {
-      std::string bytes(expected_bytes.size(), '\0');
-      FileDescriptor(path, O_RDONLY).read_range(0, bytes);
-      return !expected_bytes.starts_with(bytes);
+      return !expected_bytes.starts_with(read_json_prefix(path).substr(0, expected_bytes.size()));
     }
   }
   return false;
@@ -117,17 +147,17 @@ bool is_reserved_name(const std::string& name) {
                                                    "instances.jsonl", "job.json",      "partial-solutions",
                                                    "processes.jsonl", "progress.json", "result.json",
                                                    "timeline.jsonl",  "token"};
-  return is_name_of_job(name) || std::ranges::count(names, name) > 0;
+  return is_run_name(name) || is_problem_name(name) || std::ranges::count(names, name) > 0;
 }
 
 void check_user_files(const std::filesystem::path& path) {
   const std::vector<std::string> names = list_directory(path);
-  if (std::ranges::any_of(names, is_name_of_job)) {
+  if (has_job(path, names)) {
     return;
   }
   for (const std::string& name : names) {
     // A job that has started since the listing may be writing the file.
-    if (is_user_file(path / name) && std::ranges::none_of(list_directory(path), is_name_of_job)) {
+    if (is_user_file(path / name) && !has_job(path, list_directory(path))) {
       throw ArgumentError(
           fmt::format("--job-dir: {} is no file of a job, and a job would overwrite it; give a new "
                       "directory, or move the "

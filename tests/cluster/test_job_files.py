@@ -500,3 +500,22 @@ def test_short_token_is_refused(cluster, command):
     process = cluster.run_process(*command, "--job-dir", cluster.job_directory, "--token-file", token_path)
     process.assert_exit_code(2)
     assert "openssl rand -hex 32" in process.read_stderr() and not cluster.job_directory.exists()
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"job.json": '{"solver": "mine"}\n', "run-1/notes.txt": "notes\n"},
+        {"job.json": '{"solver": "mine"}\n', "run-1": "notes\n"},
+        {"instances.jsonl": '{"index":0,"size":8}\n'},
+    ],
+)
+def test_new_job_refuses_user_files_that_resemble_those_of_a_job(cluster, files):
+    directory = cluster.directory / "project"
+    for name, text in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+    process = cluster.run_process("n_queens", "run", "--nodes", 1, "--workers", 1, "--job-dir", directory, 6)
+    process.assert_exit_code(2)
+    assert "a job would overwrite it" in process.read_stderr()
+    assert read_files(directory) == {Path(name): text.encode() for name, text in files.items()}
