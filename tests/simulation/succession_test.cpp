@@ -81,6 +81,7 @@ struct Scenario {
   /// For a mutation, which removes one defense of the production code: these calls have no effect.
   std::optional<CallPattern> skipped_calls{};
   const char* expected_property = nullptr;
+  const char* other_property = nullptr;  ///< The defense protects it too, so a seed may violate it first.
 };
 
 void PrintTo(const Scenario& scenario, std::ostream* stream) {
@@ -143,7 +144,8 @@ std::vector<Scenario> list_scenarios() {
        .steps = {{{CallKind::mkdir, "snapshot-1"}, FaultKind::end_of_job},
                  {{CallKind::link, "result.json"}, FaultKind::pause_of_all}},
        .skipped_calls = CallPattern{CallKind::remove, "pending-"},
-       .expected_property = "stale cancellation"},
+       .expected_property = "stale cancellation",
+       .other_property = "stale answer"},
       {.name = "R65AnswerPausesBeforeItsLink",
        .steps = {{{CallKind::link, "result.json"}, FaultKind::pause_of_all}},
        .skipped_calls = CallPattern{CallKind::remove, "pending-"},
@@ -176,10 +178,13 @@ class SuccessionMutation : public testing::TestWithParam<Scenario> {};
 
 TEST_P(SuccessionMutation, IsDetected) {
   std::optional<std::string> violation;
-  // A defense can protect several properties.
   for (std::uint64_t seed = 1;
        seed <= 300 && !violation.value_or("").starts_with(GetParam().expected_property); ++seed) {
     run_scenario(GetParam(), seed, true, violation);
+    const char* const other_property = GetParam().other_property;
+    if (violation && (other_property == nullptr || !violation->starts_with(other_property))) {
+      EXPECT_THAT(*violation, testing::StartsWith(GetParam().expected_property)) << "seed " << seed;
+    }
   }
   EXPECT_THAT(violation, testing::Optional(testing::StartsWith(GetParam().expected_property)));
 }
