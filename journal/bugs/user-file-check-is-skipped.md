@@ -10,7 +10,9 @@ Any name `run-NUMBER` counted as proof of a job, and only nine bytes of `instanc
 
 ## Fix
 
-A run's directory counts only if it holds a file of a run. The first line of `instances.jsonl` must continue with the member `state`.
+A run's directory counts only if it holds a file of a run, or no visible file. The first line of `instances.jsonl` must continue with the member `state`.
+
+The first attempt did not count a directory with only temporary files, and refused a real job in the succession simulator (`--seed-members --seed 89`). So a user's empty `run-1` still skips the check.
 
 ## Cost
 

@@ -51,16 +51,26 @@ bool is_run_name(const std::string& name) {
   return !parse_numbered_names({name}, "run-").empty();
 }
 
+bool is_run_file_name(std::string_view name) {
+  constexpr std::array<std::string_view, 15> prefixes{
+      "contacts.json",    "crash-",    "damaged-result.json", "end.json", "finished.json", "from-root",
+      "has-seed-members", "log-",      "memory-alert-",       "nonce-",   "replay-plan",   "replica-alert-",
+      "restart-approval", "snapshot-", "solution-size-"};
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+/// A run's directory may hold only hidden temporary files, or none, while job.json is damaged.
 bool is_run_directory(const std::filesystem::path& path) {
   if (!is_run_name(path.filename())) {
     return false;
   }
-  constexpr std::array<std::string_view, 4> run_file_names{"contacts.json", "end.json", "finished.json",
-                                                           "from-root"};
-  const std::vector<std::string> names = list_directory(path);
-  return !parse_numbered_names(names, "nonce-").empty() ||
-         !parse_numbered_names(names, "snapshot-").empty() ||
-         std::ranges::find_first_of(names, run_file_names) != names.end();
+  std::vector<std::string> names = list_directory(path);
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  if (!names.empty()) {
+    return std::ranges::any_of(names, is_run_file_name);
+  }
+  const std::optional<struct stat> status = read_file_status(path);
+  return !status || S_ISDIR(status->st_mode);
 }
 
 /// `names` are the entries of `path`.
