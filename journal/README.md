@@ -151,6 +151,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking that a loss was unavoidable](avoidable-losses.md)
 - [Simulating the succession of runs](succession-simulator.md)
 - [The program generator](program-generator.md)
+- [The generator of Python scripts](python-generator.md)
 - [The promise check and the outage tests](promise-check.md)
 - [Tests and checkers that were changed or replaced](replaced-tests.md)
 - [New-user trial](new-user-trial.md)

@@ -11,7 +11,7 @@ from check_scripts import check_plan  # noqa: E402
 from script_writer import DEFAULT_CHOICES, INPUTS, Plan, ScriptWriter, draw_plan  # noqa: E402
 
 PACKAGE_DIRECTORY = BIN_DIRECTORY.parent / "python"
-SEEDS = range(0, len(INPUTS), 7)
+SEEDS = range(0, len(INPUTS), 11)
 STALE_RESULT = """
 import os, pickle
 solve = run

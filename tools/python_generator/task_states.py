@@ -127,7 +127,7 @@ STATES = {
         child="EMIT((*state, $M.MARKS[choice]))",
     ),
     "partial_method": State(
-        "return state.args if state.func.__self__ is self else ()",
+        "return state.args",
         root="functools.partial(self.get_path)",
         child="EMIT(functools.partial(state, choice))",
     ),
