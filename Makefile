@@ -20,7 +20,7 @@ PYTEST_FLAGS ?=
 
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
-.PHONY: build python build-tests demo test test-installation test-nfs test-conda fuzz lint clean
+.PHONY: build python build-tests demo test test-installation test-nfs test-conda test-newest-python fuzz lint clean
 .NOTPARALLEL:
 
 build: packages-build
@@ -63,6 +63,19 @@ test-conda:
 	micromamba run --prefix $(CONDA_ENVIRONMENT) cmake --preset release -B build/conda -DLIFELINE_BUILD_TESTS=OFF
 	micromamba run --prefix $(CONDA_ENVIRONMENT) cmake --build build/conda --parallel $(JOBS)
 	build/conda/bin/lifeline-uts run --nodes 2 --workers 1 --tree T1 | grep 'checksum: 1b0607dd20722ac1'
+
+# Only Python and pybind11 come from conda-forge, so ccache has the library from the release build.
+PYTHON_ENVIRONMENT = $(CURDIR)/build/python-environment
+NEWEST_PYTHON = $(PYTHON_ENVIRONMENT)/bin/python
+test-newest-python: LIFELINE_BIN_DIR := $(CURDIR)/build/newest-python/bin
+test-newest-python: packages-python
+	micromamba create --yes --quiet --prefix $(PYTHON_ENVIRONMENT) --override-channels --channel conda-forge \
+	  'python>=3.15' 'numpy>=2' cloudpickle pybind11 pytest pytest-xdist
+	cmake --preset release -B build/newest-python -DLIFELINE_BUILD_TESTS=OFF -DLIFELINE_BUILD_PYTHON=ON \
+	  -DPython_EXECUTABLE=$(NEWEST_PYTHON) \
+	  -DLIFELINE_external_pybind11_INCLUDE_DIRECTORY="$$($(NEWEST_PYTHON) -c 'import pybind11; print(pybind11.get_include())')"
+	nice cmake --build build/newest-python --parallel $(JOBS) --target python
+	$(NEWEST_PYTHON) -m pytest -ra --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) tests/python
 
 fuzz: packages-ci
 	cmake --preset fuzz

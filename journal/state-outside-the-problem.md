@@ -24,6 +24,8 @@ A write of `make_root` is not checked yet: that check would run beside the node'
 
 It also misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
 
+The first version checked all libraries, and refused a parser that used SQLite or libxml2, and in a stripped program one that started a thread. A tester found both. [Its other finds](bugs/state-that-nodes-still-lack.md) are open.
+
 ## The role of a node
 
 A node learned its role from `argv`, so a `main` that built its own arguments started launchers without end, and one that removed its own option gave the nodes none.
