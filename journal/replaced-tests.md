@@ -321,9 +321,9 @@ A model that wrote none of these changes checked them. Its own restorations have
 | Change | Verdict | Reason |
 |---|---|---|
 | `test_upgrade_step_accepts_no_loss...`: `run_count` 6 for 5 | As strict | The count is exact. `restart` now claims a run after a refusal, and the assertions on the loss are unchanged. |
-| `SuccessionMutation.IsDetected` searches until the expected property fails | Looser, slightly | The expected property must still fail within 300 seeds, but earlier seeds may now break any other. Each scenario should list the properties that it allows. |
+| `SuccessionMutation.IsDetected` searches until the expected property fails | Looser, slightly | The expected property must still fail within 300 seeds, but earlier seeds may now break any other. Since restored: a scenario names the one other property that it allows. |
 | The succession simulator's timeout grows by 300 ms a task | As strict for the old modes; doubtful with `--seed-members` | Only that new mode gets it, after seed 18200552 had failed. 300 ms is the longest step. That seed now takes another path, and 740 seeds took at most 76 s of the old 160 s. |
-| The mutation `skips_log_syncs` loses all records instead of half | Looser | A total loss is easier to detect. Losing only the last records would leave no gap, and be as strict. |
+| The mutation `skips_log_syncs` loses all records instead of half | Looser | A total loss is easier to detect. Since restored: it loses only the records after the first 20, which leaves no gap. |
 | `test_one_task_splits_for_all_workers_of_all_nodes` ran without checkpoints | Was looser; restored | It again also runs with the default interval. There the task's age is 0.45 s for 1 s, since checkpoints split tasks of 0.5 s. |
 | Two Python expected failures have new triggers | Were looser; restored | Each old trigger is now a test that requires the refusal. `test_late_task_keeps_the_identity_of_a_changed_object` passes on 0.4.0, so on one worker it shows a regression. |
 | `test_check_finds_state_that_tasks_share` passes `compare_with_caller=False` | Was looser; restored | It also requires the refusal under the default. |

@@ -156,8 +156,10 @@ void ModelClientLog::finish_sync(std::size_t record_count) {
     return start_sync();
   }
   const std::uint32_t run_number = directory_->get_run_count();
-  for (durable_count_ += record_count; record_count > 0; --record_count, unsynced_records_.pop_front()) {
-    if (!conditions.skips_log_syncs) {
+  // The mutation loses only the end of the log, which leaves no gap that a replay could notice.
+  constexpr std::uint64_t max_stored_record_count = 20;
+  for (; record_count > 0; --record_count, ++durable_count_, unsynced_records_.pop_front()) {
+    if (!conditions.skips_log_syncs || durable_count_ < max_stored_record_count) {
       directory_->store_record(run_number, std::move(unsynced_records_.front()), run_number + 1);
     }
   }
