@@ -79,12 +79,27 @@ TEST_P(KillsOfAllNodes, TakeBackNoReply) {
 }
 
 TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
-  const SweepSummary summary =
-      sweep_block(GetParam(), is_sanitized() ? 5 : 75, {.has_kills = true, .has_seed_members = true});
+  const RandomSimulationOptions options{.has_kills = true, .has_seed_members = true};
+  const std::uint64_t seed_count = is_sanitized() ? 5 : 75;
+  const SweepSummary summary = sweep_block(GetParam(), seed_count, options);
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
-  for (const char* branch : {"remote_records_written", "remote_manifest_written", "remote_shard_read"}) {
-    EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains(branch)) << branch;
+  if (is_sanitized()) {
+    return;
   }
+  for (const char* branch : {"remote_records_written", "remote_shard_read"}) {
+    EXPECT_TRUE(summary.branch_seed_counts.contains(branch)) << branch;
+  }
+  // About one seed in 50 reaches this branch, and a change to the protocol changes which. So the seeds after
+  // the block run until one has.
+  constexpr const char* rare_branch = "remote_manifest_written";
+  bool has_reached_branch = summary.branch_seed_counts.contains(rare_branch);
+  const std::uint64_t last_seed = (GetParam() + 1) * seed_count;
+  for (std::uint64_t seed = last_seed + 1; !has_reached_branch && seed <= last_seed + seed_count; ++seed) {
+    const SimulationReport report = run_random_simulation(seed, options);
+    ASSERT_EQ(report.failure, "") << "seed " << seed;
+    has_reached_branch = report.branch_counts.contains(rare_branch);
+  }
+  EXPECT_TRUE(has_reached_branch) << rare_branch;
 }
 
 INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
