@@ -332,3 +332,11 @@ A model that wrote none of these changes checked them. Its own restorations have
 | Expected failures need their symptom | Stricter, with three exceptions; restored | The limits of 20 s (rack), 28 s (large map) and 30 s (deep stack) had become longer waits, which also loosened the runs without triggers. |
 | `test_add_is_visible_within_10_s_with_a_slow_combine` | As strict, but weak | It ends at the first lag over 10 s, so its bound of 60 s cannot tell a late `add` from a lost one. It now rejects errors other than `not_found`. |
 | `test_burst_of_leavers_on_a_loaded_cpu...` | Too strict as first written | It failed twice at a load of 10 per CPU: late leavers lost a shard, and others exited 75, which the known issue allows. |
+
+## Fixed seeds that changed message sizes have moved
+
+| Test | Change | Strictness |
+|---|---|---|
+| The fault budget, and `client liveness` | See [overloads](bugs/fault-budget-ignores-overloads.md) and [write errors](bugs/checker-blames-injected-write-errors.md). | Looser only during an overload, and on a disk with random errors |
+| `KillsOfAllNodes.TakeBackNoReplyOfAMemberWithoutTheDirectory` | Seeds 1 to 75 no longer reach `remote_manifest_written`; two did in 0.4.0, and three of the next 75 do. Later seeds run until one has. | The same seeds and checks. Only that branch may be reached after the block. |
+| `PartialPartition.R149ShardsServeWhileTwoRacksLackTheirLink`, seed 3 | A call takes 8.5 s, while three evicted nodes return in turn: the known issue of `OverlappingReturns`. It is not fixed. | A strict expected failure between 8 and 9 s. The other seeds keep the limit of 8 s. |
