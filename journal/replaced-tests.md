@@ -340,3 +340,19 @@ A model that wrote none of these changes checked them. Its own restorations have
 | The fault budget, and `client liveness` | See [overloads](bugs/fault-budget-ignores-overloads.md) and [write errors](bugs/checker-blames-injected-write-errors.md). | Looser only during an overload, and on a disk with random errors |
 | `KillsOfAllNodes.TakeBackNoReplyOfAMemberWithoutTheDirectory` | Seeds 1 to 75 no longer reach `remote_manifest_written`; two did in 0.4.0, and three of the next 75 do. Later seeds run until one has. | The same seeds and checks. Only that branch may be reached after the block. |
 | `PartialPartition.R149ShardsServeWhileTwoRacksLackTheirLink`, seed 3 | A call takes 8.5 s, while three evicted nodes return in turn: the known issue of `OverlappingReturns`. It is not fixed. | A strict expected failure between 8 and 9 s. The other seeds keep the limit of 8 s. |
+
+## The last changes of the fault model
+
+A second model that wrote none of them read these.
+
+| Test | Verdict |
+|---|---|
+| `FaultBudget` during overloads, `client liveness` with injected write errors, later seeds for `remote_manifest_written` | Looser, and justified: the model or the checker was wrong. |
+| Seed 3 of `R149ShardsServeWhileTwoRacksLackTheirLink` | Looser. It now shows the known overlap of returns, with 8.5 s, and is a strict expected failure. |
+| `test_burst_of_leavers_on_a_loaded_cpu_exits_within_the_notice` | It excused any exit 75 beside a late leaver, and now needs the lost shard or quorum. |
+| The sweeps of `test_ported_programs.py` | A `main` that starts a launcher in a node is refused, where an unreleased version ran it. |
+| `test_generated_scripts.py` | Its stride of seeds rose from 7 to 11 as the generator grew. |
+| `SuccessionMutation.IsDetected`, `skips_log_syncs` | Stricter |
+
+Two races of tests were removed afterwards, without that check: the job of `test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash` could end before the test saw its members,
+and another process could take a port in `test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run`.

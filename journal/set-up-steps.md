@@ -16,6 +16,9 @@ The options were reasoned, and only the last was built.
 
 Each blocking call of set-up code takes one more round trip, and one shard holds a record of about 50 bytes for each call until the phase ends.
 
+The first version also agreed on each `get_or_insert`, which doubled the CPU time of filling a table: 11.0 s against 5.5 s for a million entries. An insertion may repeat, so it now needs no agreement.
+The others are numbered among themselves and include their step's number, so an added or omitted insertion is found at the next of them.
+
 A repetition that ends before the first execution did is not detected. Its calls take effect once.
 
 ## Values whose bytes differ

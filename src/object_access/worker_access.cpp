@@ -69,6 +69,7 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
   step_counts_.clear();
+  agreement_ = {};
 }
 
 void WorkerAccess::set_cache_epoch(std::uint64_t cache_epoch) {
@@ -189,19 +190,27 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
 }
 
 // R223: only the shard of a call has its record, so all executions first agree on each call at one shard.
-// Those agreements complete in order. Constants need none, since their content names them.
+// Those agreements complete in order. Constants need none, since their content names them. An insertion may
+// repeat, so it needs none either, but repeats the latest one to stay behind a call that is still waiting.
 void WorkerAccess::submit_set_up_call(const CallPointer& call) {
   const Operation operation = make_operation(*call);
   const std::uint64_t sequence = get_step_sequence(operation);
   const CallStep step{.sequence_number = ++step_counts_[sequence], .call_number = ++set_up_step_count_};
   call->set_up_step = step.pack_numbers();
-  if (sequence != 0) {
+  const bool is_insertion = operation.opcode == Opcode::get_or_insert;
+  const std::shared_ptr<const Call> previous_call = agreement_.call.lock();
+  if (sequence != 0 || (is_insertion && (!previous_call || previous_call->is_done != 0))) {
     return gateway_->submit_call(generation_, call);
   }
-  const std::uint64_t call_hash = hash_repeated_step(operation);
+  if (!is_insertion) {
+    ++agreement_.number;
+    agreement_.call_hash = hash_pair(hash_repeated_step(operation), step.sequence_number);
+  }
+  agreement_.call = call;
+  const std::uint64_t call_hash = agreement_.call_hash;
   const CallPointer agreement = make_call({.address = make_address("steps", constant_registry_type)},
                                           constant_registry_type, Opcode::agree_on_value, encode(call_hash));
-  agreement->set_up_step = call_agreement_step_base + step.sequence_number;
+  agreement->set_up_step = call_agreement_step_base + agreement_.number;
   agreement->on_done = [gateway = gateway_, generation = generation_, call, call_hash](const Call& agreed) {
     if (agreed.status != CallStatus::ok) {
       complete_call(*call, agreed.status, agreed.result);

@@ -100,6 +100,12 @@ class WorkerAccess : public ObjectAccess {
   std::optional<NextPublication> next_publication_;  ///< From its first update with an UpdateOrigin on.
   std::uint64_t set_up_step_count_ = 0;
   std::map<std::uint64_t, std::uint64_t> step_counts_;  ///< By get_step_sequence().
+  /// The latest agreement on a call of set-up code, and the latest call that has waited for one.
+  struct {
+    std::uint64_t number = 0;
+    std::uint64_t call_hash = 0;
+    std::weak_ptr<const Call> call;
+  } agreement_;
   std::uint64_t wait_ns_ = 0;
   boost::unordered_flat_map<ObjectAddress, std::shared_ptr<WorkerBound>, AddressHash> bounds_;
   std::optional<ConstantCollector> constant_collector_;

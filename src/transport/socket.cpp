@@ -95,7 +95,9 @@ asio::ip::address resolve_address(const std::string& host, std::error_code& erro
 std::size_t get_max_socket_count() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur - std::min(limit.rlim_cur / 2, reserved_descriptor_count);
+  // A write to the job directory also opens up to four directories and files for its guard.
+  return limit.rlim_cur -
+         std::min({(limit.rlim_cur / 2) + 4, limit.rlim_cur * 3 / 4, reserved_descriptor_count});
 }
 
 std::uint16_t start_listening(Socket& socket, const Endpoint& endpoint) {

@@ -50,7 +50,7 @@ def test_client_that_cannot_reach_the_home_gets_a_reply(cluster, network, start_
 
 
 def test_idle_clients_do_not_prevent_a_join(cluster, search, start_client):
-    """A limit of 48 descriptors leaves 24 sockets."""
+    """A limit of 48 descriptors leaves 20 sockets."""
     cluster.command_prefix = ["prlimit", "--nofile=48"]
     search.start_job(1, worker_count=2)
     cluster.command_prefix = []
@@ -63,7 +63,7 @@ def test_idle_clients_do_not_prevent_a_join(cluster, search, start_client):
 
 
 def test_status_with_fewer_sockets_than_nodes_reaches_every_node(cluster, search):
-    """A limit of 24 descriptors leaves 12 sockets."""
+    """A limit of 24 descriptors leaves 8 sockets."""
     nodes = search.start_job(1, worker_count=2)
     cluster.wait_for_stable_members(nodes + cluster.start_nodes(19, worker_count=0))
     cluster.command_prefix = ["prlimit", "--nofile=24"]
@@ -76,7 +76,7 @@ def test_status_with_fewer_sockets_than_nodes_reaches_every_node(cluster, search
 
 
 def test_more_clients_than_sockets_are_all_served_exactly_once(cluster, search, start_client):
-    """A limit of 32 descriptors leaves 16 sockets."""
+    """A limit of 32 descriptors leaves 12 sockets."""
     cluster.command_prefix = ["prlimit", "--nofile=32"]
     search.start_job(1, worker_count=1)
     cluster.command_prefix = []
@@ -91,7 +91,7 @@ def test_more_clients_than_sockets_are_all_served_exactly_once(cluster, search, 
 
 
 def test_client_with_fewer_sockets_than_homes_reaches_every_object(cluster, search, start_client):
-    """A limit of 24 descriptors leaves 12 sockets."""
+    """A limit of 24 descriptors leaves 8 sockets."""
     nodes = search.start_job(1, worker_count=2) + cluster.start_nodes(15, worker_count=0)
     cluster.wait_for_stable_members(nodes)
     cluster.command_prefix = ["prlimit", "--nofile=24"]

@@ -200,8 +200,9 @@ def test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash(cluste
     wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
     cluster.kill_nodes([founder])
     (cluster.directory / "block").unlink()
-    successor = cluster.start_node("--listen", seed_address, worker_count=0)
-    cluster.wait_for_members([successor, joiner], timeout_s=30)
+    cluster.start_node("--listen", seed_address, worker_count=0)
+    joiner.wait_for_event("joined", timeout_s=30)
+    assert cluster.wait_for_result()["result"] == 64  # Only the joiner has a worker.
     cluster.kill_processes()
 
 

@@ -90,7 +90,8 @@ def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, f
     token_options = ["--token-file", cluster.job_directory / "token"]
     for index in range(2):
         options = ["--seed", founder.get_address(), *token_options, "--job-dir", f"private-{index}"]
-        cluster.start_node(*options, worker_count=1)
+        # At this host, no connection of another process takes the port while the node changes its run.
+        cluster.start_node(*options, "--listen", "127.0.0.3:0", worker_count=1)
     old_nodes = list(cluster.nodes)
     cluster.wait_for_stable_members(old_nodes)
     (cluster.directory / "start").touch()

@@ -72,9 +72,8 @@ def test_burst_of_leavers_on_a_loaded_cpu_exits_within_the_notice(cluster):
     failed_leavers = [node for node in leavers if node.wait_for_exit() != 0]
     # A leaver that misses its notice counts as a crash, so several can lose a shard.
     late_leavers = [node for node in failed_leavers if LATE_HANDOVER_ERROR in node.read_stderr()]
-    are_late = all(
-        node in late_leavers or (late_leavers and node.get_exit_code() == 75) for node in failed_leavers
-    )
+    lost_leavers = [node for node in failed_leavers if late_leavers and "_lost" in node.read_stderr()]
+    are_late = set(failed_leavers) <= {*late_leavers, *lost_leavers}
     assert_promise(late_count == 0, f"{late_count} of {len(leavers)} leavers miss their notice", are_late)
 
 
