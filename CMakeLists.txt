@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(lifeline VERSION 0.4.0 LANGUAGES CXX
+project(lifeline VERSION 0.5.0 LANGUAGES CXX
         DESCRIPTION "A runtime for irregular searches on clusters whose nodes join, leave and crash")
 
 option(LIFELINE_BUILD_PROGRAMS "Build the apps and examples" ${PROJECT_IS_TOP_LEVEL})

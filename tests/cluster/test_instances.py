@@ -320,7 +320,7 @@ def test_unsupported_search_is_refused_by_name(cluster, command, program, lines,
         (b"1 --help\n", "line 1: "),
         (b"1 --gate 'a b\n", "line 1: the closing ' is missing"),
         (b"1 \\\n--offset 2\n", "line 1: it ends with a backslash"),
-        ("1\n".encode("utf-16"), "line 1: it has a null byte; save the file as text in UTF-8"),
+        ("1\n".encode("utf-16"), "line 1: the file is encoded in UTF-16 or UTF-32; save it as UTF-8"),
         (b"# Nothing\n", "the file has none"),
     ],
 )
