@@ -356,3 +356,4 @@ A second model that wrote none of them read these.
 
 Two races of tests were removed afterwards, without that check: the job of `test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash` could end before the test saw its members,
 and another process could take a port in `test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run`.
+`test_work_survives_the_replacement_of_all_members_during_make_search` now also accepts a member that has left before the writer noticed its signal. That is not independently checked either.

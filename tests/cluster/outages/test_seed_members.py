@@ -182,7 +182,8 @@ def test_work_survives_the_replacement_of_all_members_during_make_search(cluster
     wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
     leavers = [member] if keeps_writer else [writer, member]
     cluster.signal_nodes(leavers, signal.SIGTERM)
-    assert [node.wait_for_exit() for node in leavers] == ([0] if keeps_writer else [75, 75])
+    # The member exits 0 if its leave is decided before the writer has noticed its own signal.
+    assert [node.wait_for_exit() for node in leavers] in ([[0]] if keeps_writer else [[75, 75], [75, 0]])
     (cluster.directory / "block").unlink()
     if not keeps_writer:
         writer = cluster.start_node(*options, worker_count=0)
