@@ -113,6 +113,7 @@ void StragglerDetector::on_reply(const Sender& sender, const SpeedReply& reply) 
 
 void StragglerDetector::poll() {
   const std::optional<SpeedSample> sample = meter_.poll([this] { return choose_peers(); });
+  poll_capacity_test();
   if (!sample || cause_) {
     return;
   }
@@ -120,7 +121,7 @@ void StragglerDetector::poll() {
     messenger_.send(requester, SpeedReply{.cpu_share = sample->cpu_share,
                                           .link = sample->saturated_link ? std::nullopt : sample->link_test});
   }
-  if (context_.get_time() >= next_comparison_time_) {
+  if (context_.get_time() >= next_comparison_time_ && !capacity_test_) {
     continue_comparison(*sample);
   }
   sample_message_count_ = 0;
@@ -154,10 +155,12 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
                   : Duration{};
   add_link_sample(sample);
   cause_ = find_cpu_cause();
-  if (!cause_ && sample.saturated_link) {
+  if (!cause_ && is_pair()) {
+    start_capacity_test_if_pair_waits();
+  } else if (!cause_ && sample.saturated_link) {
     cause_ = find_link_cause(sample.saturated_link->echo_time);
   }
-  if (cause_) {
+  if (cause_ || capacity_test_) {
     return;
   }
   // A slowdown of all links may have ended between this node's test and those of its neighbors. Their results
@@ -166,17 +169,21 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   if (has_lasted(comparison_->cpu, max_comparison_period_count) ||
       has_lasted(comparison_->link, max_comparison_period_count)) {
     context_.trace_branch("slow_node_has_slow_neighbors");
-    comparison_interval_ =
-        std::clamp(2 * comparison_interval_, get_period(), get_period() * max_interval_period_count);
-    next_comparison_time_ = context_.get_time() + comparison_interval_;
-    comparison_.reset();
+    postpone_comparison();
     return;
   }
   // A burst of the job's traffic causes no test.
-  const bool tests_link = comparison_->link.sample_count >= min_slow_sample_count;
+  const bool tests_link = comparison_->link.sample_count >= min_slow_sample_count && !is_pair();
   for (const NodeId peer : std::views::keys(comparison_->replies)) {
     messenger_.send(peer, SpeedRequest{.tests_cpu = is_cpu_slow, .tests_link = tests_link});
   }
+}
+
+void StragglerDetector::postpone_comparison() {
+  comparison_interval_ =
+      std::clamp(2 * comparison_interval_, get_period(), get_period() * max_interval_period_count);
+  next_comparison_time_ = context_.get_time() + comparison_interval_;
+  comparison_.reset();
 }
 
 void StragglerDetector::add_link_sample(const SpeedSample& sample) {
@@ -201,14 +208,52 @@ bool StragglerDetector::has_lasted(const Streak& streak, int period_count) const
   return streak.sample_count >= min_slow_sample_count && streak.duration >= get_period() * period_count;
 }
 
-/// Two nodes have no third link to compare with. If theirs keeps more than half of the workers from running,
-/// the voter is faster alone, whichever end has the fault.
-bool StragglerDetector::is_pair_limited_by_link(double bytes_per_second) const {
+/// Returns the rate of this node's link in bytes per second, once it has been saturated for long enough.
+std::optional<double> StragglerDetector::get_saturated_rate() const {
+  if (!has_lasted(comparison_->link, 1) || comparison_->answered_sample_count < min_slow_sample_count) {
+    return std::nullopt;
+  }
+  return comparison_->link_bytes / to_seconds(comparison_->link.duration);
+}
+
+/// Returns the voter of a job of two nodes, unless this node is one.
+std::optional<NodeId> StragglerDetector::find_only_other_voter() const {
   const View& view = context_.get_view();
-  const std::uint32_t worker_count = view.find_member(context_.get_self())->process.worker_count;
-  return view.members.size() == 2 && !view.is_voter(context_.get_self()) &&
-         bytes_per_second < max_slow_link_ratio * nominal_link_bytes_per_second &&
-         2 * comparison_->running_worker_sum < worker_count * comparison_->link.sample_count;
+  return is_pair() && !view.is_voter(context_.get_self()) ? std::optional(view.voters.front()) : std::nullopt;
+}
+
+/// Two nodes have no third link to compare with. If theirs keeps more than half of the workers from running,
+/// the voter is faster alone, whichever end has the fault. But the echoes of a busy voter are as late as
+/// those on a saturated link, so a test must tell them apart.
+void StragglerDetector::start_capacity_test_if_pair_waits() {
+  const std::optional<double> bytes_per_second = get_saturated_rate();
+  const std::optional<NodeId> voter = find_only_other_voter();
+  const std::uint32_t worker_count =
+      context_.get_view().find_member(context_.get_self())->process.worker_count;
+  if (voter && bytes_per_second && *bytes_per_second < max_slow_link_ratio * nominal_link_bytes_per_second &&
+      2 * comparison_->running_worker_sum < worker_count * comparison_->link.sample_count) {
+    capacity_test_.emplace(context_, messenger_, *voter, *bytes_per_second);
+  }
+}
+
+void StragglerDetector::poll_capacity_test() {
+  if (!capacity_test_) {
+    return;
+  }
+  const std::optional<bool> is_link_slow =
+      find_only_other_voter() == capacity_test_->get_peer() ? capacity_test_->poll() : false;
+  if (!is_link_slow) {
+    return;
+  }
+  if (*is_link_slow) {
+    cause_ =
+        fmt::format("its link to the only other node carried {:.1f} Mbit/s, and its workers mostly waited",
+                    capacity_test_->get_bytes_per_second() * megabits_per_byte);
+  } else {
+    context_.trace_branch("capacity_test_refutes_slow_link");
+    postpone_comparison();
+  }
+  capacity_test_.reset();
 }
 
 std::optional<std::string> StragglerDetector::find_cpu_cause() const {
@@ -231,13 +276,9 @@ std::optional<std::string> StragglerDetector::find_cpu_cause() const {
 }
 
 std::optional<std::string> StragglerDetector::find_link_cause(Duration echo_time) const {
-  if (!has_lasted(comparison_->link, 1) || comparison_->answered_sample_count < min_slow_sample_count) {
+  const std::optional<double> bytes_per_second = get_saturated_rate();
+  if (!bytes_per_second) {
     return std::nullopt;
-  }
-  const double bytes_per_second = comparison_->link_bytes / to_seconds(comparison_->link.duration);
-  if (is_pair_limited_by_link(bytes_per_second)) {
-    return fmt::format("its link to the only other node carried {:.1f} Mbit/s, and its workers mostly waited",
-                       bytes_per_second * megabits_per_byte);
   }
   // If all neighbors lack CPU time, their stalls explain the late echoes. One that has reported no
   // measurement may lack it too.
@@ -249,10 +290,10 @@ std::optional<std::string> StragglerDetector::find_link_cause(Duration echo_time
   const double message_bytes_per_second =
       message_cost_bytes * comparison_->link_message_count / to_seconds(comparison_->link.duration);
   if (!is_explained_by_stalls &&
-      bytes_per_second + message_bytes_per_second < max_slow_link_ratio * neighbor_link.bytes_per_second &&
+      *bytes_per_second + message_bytes_per_second < max_slow_link_ratio * neighbor_link.bytes_per_second &&
       max_slow_link_ratio * echo_time > neighbor_link.echo_time) {
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
-                       bytes_per_second * megabits_per_byte,
+                       *bytes_per_second * megabits_per_byte,
                        neighbor_link.bytes_per_second * megabits_per_byte);
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "membership/capacity_test.hpp"
 #include "membership/failure_detector.hpp"
 #include "membership/speed_meter.hpp"
 
@@ -68,7 +69,12 @@ class StragglerDetector {
   [[nodiscard]] std::vector<NodeId> choose_peers() const;
   void continue_comparison(const SpeedSample& sample);
   void add_link_sample(const SpeedSample& sample);
-  [[nodiscard]] bool is_pair_limited_by_link(double bytes_per_second) const;
+  void postpone_comparison();
+  [[nodiscard]] bool is_pair() const { return context_.get_view().members.size() == 2; }
+  [[nodiscard]] std::optional<NodeId> find_only_other_voter() const;
+  [[nodiscard]] std::optional<double> get_saturated_rate() const;
+  void start_capacity_test_if_pair_waits();
+  void poll_capacity_test();
   [[nodiscard]] bool has_lasted(const Streak& streak, int period_count) const;
   [[nodiscard]] std::optional<std::string> find_cpu_cause() const;
   [[nodiscard]] std::optional<std::string> find_link_cause(Duration echo_time) const;
@@ -82,6 +88,7 @@ class StragglerDetector {
   std::uint32_t sample_message_count_ = 0;
   std::set<NodeId> requesters_;
   std::optional<Comparison> comparison_;
+  std::optional<CapacityTest> capacity_test_;  ///< Follows the comparison in a job of two nodes.
   Time next_comparison_time_{};
   Duration comparison_interval_{};  ///< Grows while this node is slow, and so are its neighbors.
   std::optional<std::string> cause_;

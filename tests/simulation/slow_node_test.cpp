@@ -306,6 +306,25 @@ TEST_P(SlowNode, SecondNodeThatASlowLinkKeepsFromWorkingLeaves) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(SlowNode, LateEchoesOfABusyVoterMakeNoStragglerOfAnIdleSecondNode) {
+  get_settings().workload = {.phase_task_counts = {1}, .long_task_period = 1, .long_task_duration = 30s};
+  start_nodes(2, {.worker_count = 1});
+  const Process& second_node = *get_non_voters().front();
+  // The voter reads its data lane between computations of 150 ms.
+  get_cluster().get_network().add_interceptor([&, endpoint = second_node.get_endpoint()](Packet& packet) {
+    if (packet.source == endpoint && packet.lane == Lane::data) {
+      packet.extra_delay = 150ms - get_cluster().get_time() % 150ms;
+    }
+  });
+  const EchoReply traffic{.send_time = Time::min(), .padding = SharedBytes(Bytes(10'000, 'x'))};
+  for (int step = 0; step < 1000; ++step) {
+    inject_message(get_coordinator(), second_node, traffic);
+    get_cluster().run_for(20ms);
+  }
+  expect_fencing_count(0);
+  EXPECT_GT(count_branch("capacity_test_refutes_slow_link"), 0);
+}
+
 TEST_P(SlowNode, SecondNodeThatWorksBehindASlowLinkStays) {
   start_run_with_traffic(2, 100s);
   // Bags split at random points. A node that runs out of tasks behind this link waits, and so must leave.
