@@ -46,7 +46,7 @@ def wait_for_fault_pid(cluster):
 
 def run_exactly(cluster, depth, *options, worker_count=2):
     """Run one node, which must survive, and check every output of the tasks."""
-    solution_path = cluster.directory / "solutions.jsonl"
+    solution_path = cluster.job_directory.with_suffix(".jsonl")
     node = cluster.start_node(depth, *options, "--solutions", solution_path, worker_count=worker_count)
     document = cluster.assert_finished(get_expected_result(depth, options))
     assert document["statistics"]["task_count"] == 2 ** (depth + 1) - 1
@@ -70,9 +70,15 @@ def test_kill_at_each_step_of_a_publication(cluster, monkeypatch, step, options)
     monkeypatch.setenv("KILL_STEP", step)
     monkeypatch.setenv("KILL_PATH", str(cluster.directory / "fault-"))
     depth, leaf_us = (7, 6000) if step == "isolate" else (13, 100)
-    node = run_exactly(cluster, depth, "--leaf-us", leaf_us, *options)
+    # A worker limits its publications by their measured cost, so a job on a loaded host can end before the
+    # fourth kill. A longer job then continues with the remaining ones.
+    for job_index in range(6):
+        cluster.job_directory = cluster.directory / f"job-{job_index}"
+        run_exactly(cluster, depth, "--leaf-us", leaf_us * 2**job_index, *options)
+        if count_faults(cluster) == 4:
+            break
     assert count_faults(cluster) == 4
-    assert node.read_events("worker_crashed")
+    assert any(node.read_events("worker_crashed") for node in cluster.nodes)
 
 
 @pytest.mark.parametrize("step", ["object", "finish"])
