@@ -12,8 +12,11 @@ PYTHON_TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 OUTAGE_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 2 )))
 # These run alone, because the CPU time of concurrent tests would count as lost efficiency.
 EFFICIENCY_TESTS = tests/cluster/outages/test_promise_check.py
-# PYTEST_FLAGS may select none of them.
-PYTEST_NO_TESTS_EXIT_CODE = 5
+# A sanitizer build has no Python package.
+TEST_SUITES = test-gtest test-cluster $(if $(filter asan tsan,$(PRESET)),,test-python) test-outages test-efficiency
+PYTEST = $(PYTHON) -m pytest -ra --durations 10
+# PYTEST_FLAGS may select no test of a suite, for which pytest exits 5.
+ACCEPT_NO_TESTS = || test $$? -eq 5
 PYTHON_FLAG = -DPython_EXECUTABLE="$$(command -v $(PYTHON))"
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
@@ -21,6 +24,7 @@ PYTEST_FLAGS ?=
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
 .PHONY: build python build-tests demo test test-installation test-nfs test-conda test-newest-python fuzz lint clean
+.PHONY: test-gtest test-cluster test-python test-outages test-efficiency
 .NOTPARALLEL:
 
 build: packages-build
@@ -38,24 +42,31 @@ build-tests: packages-test
 	cmake --preset $(PRESET) $(PYTHON_FLAG)
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
 
-test: build-tests
+# Runs every suite, also after one has failed.
+test:
+	$(MAKE) --keep-going $(TEST_SUITES)
+
+test-gtest: build-tests
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
-	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster \
-	  --ignore tests/cluster/outages
-ifeq ($(filter asan tsan,$(PRESET)),)
-	$(PYTHON) -m pytest -ra --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) tests/python \
-	  || test $$? -eq $(PYTEST_NO_TESTS_EXIT_CODE)
-endif
-	$(PYTHON) -m pytest -ra --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages \
-	  --ignore $(EFFICIENCY_TESTS)
-	$(PYTHON) -m pytest -ra $(PYTEST_FLAGS) $(EFFICIENCY_TESTS) || test $$? -eq $(PYTEST_NO_TESTS_EXIT_CODE)
+
+test-cluster: build-tests
+	$(PYTEST) --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster --ignore tests/cluster/outages
+
+test-python: build-tests
+	$(PYTEST) --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) tests/python $(ACCEPT_NO_TESTS)
+
+test-outages: build-tests
+	$(PYTEST) --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages --ignore $(EFFICIENCY_TESTS)
+
+test-efficiency: build-tests
+	$(PYTEST) $(PYTEST_FLAGS) $(EFFICIENCY_TESTS) $(ACCEPT_NO_TESTS)
 
 test-installation: packages-ci build-tests
-	$(PYTHON) -m pytest -ra tests/installation
+	$(PYTEST) --numprocesses $(PYTEST_JOBS) --dist loadfile $(PYTEST_FLAGS) tests/installation
 
 # Each guest takes one CPU and up to 2 GiB.
 test-nfs: packages-ci build-tests
-	$(PYTHON) -m pytest -ra --numprocesses $$(( ($(JOBS) + 3) / 4 )) $(PYTEST_FLAGS) tests/nfs
+	$(PYTEST) --numprocesses $$(( ($(JOBS) + 3) / 4 )) $(PYTEST_FLAGS) tests/nfs
 
 CONDA_ENVIRONMENT = $(CURDIR)/build/conda-environment
 test-conda:
@@ -87,7 +98,7 @@ lint: packages-ci
 	git ls-files -z '*.py' | xargs -0 $(PYTHON) -m flake8
 	git ls-files -z '*.py' ':!tests/' | MYPYPATH=tests/cluster xargs -0 --no-run-if-empty $(PYTHON) -m mypy --strict
 	cmake --preset debug $(PYTHON_FLAG)
-	$(PYTHON) "$$(command -v run-clang-tidy-19)" -quiet -j $(JOBS) -p build/debug '^(?!$(CURDIR)/build/)'
+	$(PYTHON) "$$(command -v run-clang-tidy-22)" -quiet -j $(JOBS) -p build/debug '^(?!$(CURDIR)/build/)'
 
 clean:
 	rm -rf build
