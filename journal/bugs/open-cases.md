@@ -15,7 +15,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | A module's file changes during a Python job, and the parent of one node's workers is then killed. The job fails with "cannot load the search", although the other nodes are healthy. | The `InputError` of the restarted template process reaches `Worker::run_assignment`, which takes it for a task's. | `test_node_that_cannot_reload_the_search_does_not_fail_the_job` |
 | A Python task prints a letter outside ASCII, and the standard output is not UTF-8. `run` stops the job, and raises `UnicodeEncodeError`. | `_foreground.py` decodes the nodes' output as UTF-8, although they inherit the caller's encoding. | `test_task_may_print_a_letter_of_the_callers_encoding` |
 | Tasks in worker processes block on shared objects, under a limit of memory or of process ids. Each spare thread forks a process that calls `make_worker`, so processes are killed, or the job fails. The test covers only the memory. | `WorkerThreads::start_spare_thread` counts only the memory and the threads of the node's own process. | `test_spare_worker_processes_stay_within_the_memory_limit` |
-| `--order best-first` with large states, once the queue has reached its limit. The node's memory grows without bound: by 200 MB/s with 32 workers and states of 64 KiB. | Each time slice ends with `release_all_tasks`, which adds an unfinished depth-first stack to the node's chunks. | `test_best_first_order_stays_near_its_queue_limit` |
 | One task emits about 200 million solutions. One healthy node after another is evicted, and the job does not end. | `ProgressSplitter` does not stage solutions in pieces, so the network thread encodes them as one log entry. | `test_task_with_very_many_solutions_evicts_no_node` (heavy) |
 | A task spawns several tasks of about half the size limit each. One healthy node after another is evicted, and the job does not end. | In one poll, `Victim::serve_thieves` takes a chunk for every waiting thief, and each is encoded three times. | `test_several_tasks_within_the_size_limit_evict_no_node` (heavy) |
 | `spawn_unique` with a task above the size limit. Healthy nodes are evicted in turn, instead of a failure with `task_too_large`. | Only published chunks are checked, and the network threads copy a keyed record whole. | `test_keyed_task_above_the_size_limit_evicts_no_node` (heavy) |
@@ -45,7 +44,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | Instances with a slow `make_search`, on many workers. Their lines come late: by tens of seconds with 1 s and 32 workers. | `describe_instance` constructs the search of every running instance on one node, to format its bound. | `test_slow_make_search_delays_no_instance_line` |
 | A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
 | A Python `TopK` of tens of thousands of items. The time is quadratic in the count, and the result can come over 5 s after the last task. | `TopItems::combine` inserts each item into the middle of a vector. | `test_long_top_k_list_takes_about_as_long_as_a_set` |
-| `--order best-first` in worker processes, and so in Python. Short tasks take 10 to 80 times as long as in threads. | `BestFirstBag::process_tasks` returns after one state, and each call is a round trip to the process. | `test_best_first_order_runs_at_full_speed_in_worker_processes` |
 | A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
 
 ## Overload

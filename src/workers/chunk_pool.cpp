@@ -8,8 +8,6 @@
 namespace lifeline::detail {
 namespace {
 
-/// A transfer stops growing at this size, so that it delays no heartbeat.
-constexpr std::size_t max_withdrawal_size = std::size_t{1} << 20U;
 /// This many received chunks become a backlog.
 constexpr std::size_t min_backlog_chunk_count = 256;
 
@@ -183,12 +181,13 @@ std::vector<Chunk> ChunkPool::withdraw_chunks(const ChunkQuota& quota, std::uint
   return chunks;
 }
 
-std::vector<Chunk> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence) {
+std::vector<Chunk> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence,
+                                                      std::size_t max_size) {
   std::vector<Chunk> chunks;
   std::size_t size = 0;
   bool is_withdrawn = true;
   for (auto entry = prioritized_chunks_.begin(); !has_finished_round_ && entry != prioritized_chunks_.end() &&
-                                                 entry->first < priority && size < max_withdrawal_size;
+                                                 entry->first < priority && size < max_size;
        is_withdrawn = !is_withdrawn) {
     if (is_withdrawn && may_withdraw(entry->second, max_sequence)) {
       size += entry->second.bytes.size() + sizeof(Chunk);

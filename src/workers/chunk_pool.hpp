@@ -10,6 +10,9 @@
 
 namespace lifeline::detail {
 
+/// A transfer stops growing at this size, so that it delays no heartbeat.
+inline constexpr std::size_t max_withdrawal_size = std::size_t{1} << 20U;
+
 /// The combination of a worker's uncollected result deltas and the delta of the publication that carries it.
 struct CombinedResult {
   Bytes bytes;
@@ -77,8 +80,9 @@ class ChunkPool {
   /// this chunk pool has created, those with a sequence number above `max_sequence` stay.
   std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota, std::uint64_t max_sequence = UINT64_MAX);
 
-  /// See Workers::withdraw_earlier_chunks.
-  std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence = UINT64_MAX);
+  /// See Workers::withdraw_earlier_chunks. No further chunk is added once they have `max_size` bytes.
+  std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence = UINT64_MAX,
+                                             std::size_t max_size = max_withdrawal_size);
 
   /// See Workers::get_latest_priority.
   [[nodiscard]] std::uint64_t get_latest_priority() const;

@@ -98,8 +98,12 @@ std::vector<Chunk> WorkerPool::withdraw_chunks(const ChunkQuota& quota) {
 }
 
 std::vector<Chunk> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
+  // A best-first search asks at a constant rate, and a transfer is sent five times with its replication.
+  constexpr std::size_t max_best_first_size = std::size_t{32} << 10U;
+  const std::size_t max_size = program_->is_best_first() ? max_best_first_size : max_withdrawal_size;
   return withdraw_released_chunks([&](std::uint64_t max_sequence) {
-    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_earlier_chunks(priority, max_sequence);
+    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_earlier_chunks(priority, max_sequence,
+                                                                                     max_size);
   });
 }
 

@@ -2,11 +2,12 @@
 
 import contextlib
 import json
+import resource
 import signal
 
 import pytest
 
-from processes import wait_until
+from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
 from test_solvers import run_job
 from test_optimization_options import make_instance  # noqa: F401
 
@@ -66,6 +67,33 @@ def test_frontier_of_twenty_times_the_limit(cluster, command, bound_options):
     process.assert_exit_code(0)
     assert_complete(json.loads(process.read_stdout()), 17)
     assert max(peak_sizes_mib) < 130
+
+
+def test_best_first_order_stays_near_its_queue_limit(cluster):
+    """The stacks take 2 x 100 x 64 KiB, and the queue is documented to need 4 times its limit."""
+    cluster.program = "limit-search"
+    cluster.command_prefix = ["env", "SEARCH_NAME=paths"]
+    options = ["--degree", 2, "--max-edge-cost", 1000, "--payload-size", 64 << 10, "--queue-memory-mib", 1]
+    node = cluster.start_node(100, *options, *BEST_FIRST, worker_count=2)
+    node.wait_for_event("first_task")
+    limit_mib = 90
+    poll_condition(lambda: node.read_peak_memory_mib() > limit_mib, 10)
+    assert node.is_running(), node.read_stderr()
+    assert node.read_peak_memory_mib() <= limit_mib
+    cluster.kill_processes()
+
+
+def test_best_first_order_runs_at_full_speed_in_worker_processes(cluster):
+    """A round trip to the process for each state would take two context switches."""
+    cluster.command_prefix = ["env", "LIFELINE_WORKER_PROCESSES=1"]
+    start_count = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw
+    options = ["--workers", 1, "--json", *BEST_FIRST, 9]
+    process = cluster.run_process("golomb_ruler", "run", *options, timeout_s=3 * DEFAULT_TIMEOUT_S)
+    process.assert_exit_code(0)
+    switch_count = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - start_count
+    document = json.loads(process.read_stdout())
+    assert document["result"]["optimum"] == 44
+    assert switch_count <= document["statistics"]["task_count"] // 4
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])

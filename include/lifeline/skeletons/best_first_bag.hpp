@@ -12,7 +12,9 @@ namespace lifeline::detail {
 /// bound. All other states are in a private queue. Each publication sorts that into chunks, whose priority is
 /// their bound, so the node's chunks are its part of the job's queue.
 ///
-/// While the queues of the node exceed their memory limit, all children stay on the stack.
+/// While the queues of the node exceed their memory limit, the search is depth-first. All children stay on
+/// the stack, and so does a loaded chunk. The chunks of a stack then precede all others, the newest first, so
+/// no worker starts a further descent while one is unfinished.
 template <typename Search, typename Space>
 class BestFirstBag final : public SearchBag<Search> {
   using Base = SearchBag<Search>;
@@ -32,26 +34,25 @@ class BestFirstBag final : public SearchBag<Search> {
   void load_chunk(BytesView chunk) override {
     queue_stack();
     Base::load_chunk(chunk);
-    queue_stack();
+    if (!is_queue_full()) {
+      queue_stack();
+    }
   }
 
   /// The visits of a probe count as tasks only if it is the last one of its state. So each state counts once.
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     signals_ = condition.task_signals;
-    if (is_stack_lent_) {
-      queue_stack();
-    }
-    if (bag_.size() == 0) {
-      if (drop_excluded_queue(condition)) {
-        return 0;
-      }
-      Item item = queue_.pop_item();
-      if (const std::optional<std::uint64_t> task_count = probe_item(item, condition)) {
-        return *task_count;
-      }
-      start_item(std::move(item));
-    }
-    return get_fill_ratio() >= 1 ? Base::process_tasks(condition) : expand_stack(condition);
+    const Clock::time_point end_time = Clock::now() + max_batch_duration;
+    YieldCondition remainder = condition;
+    std::uint64_t total_count = 0;
+    do {
+      const std::uint64_t task_count = process_next_state(remainder);
+      total_count += task_count;
+      remainder.task_limit -= std::min(remainder.task_limit, std::max<std::uint64_t>(task_count, 1));
+    } while (remainder.task_limit > 0 && !is_empty() && !this->has_finished_round() &&
+             condition.signal->load(relaxed) == condition.expected_signal &&
+             get_order_request() == OrderRequest::none && Clock::now() < end_time);
+    return total_count;
   }
 
   [[nodiscard]] bool is_empty() const override { return bag_.size() == 0 && queue_.get_item_count() == 0; }
@@ -123,6 +124,11 @@ class BestFirstBag final : public SearchBag<Search> {
   /// All states of a chunk get its bound, so a queue is cut into at least this many quantiles.
   static constexpr std::size_t min_chunk_count = 32;
   static constexpr std::size_t max_chunk_size = std::size_t{64} << 10U;
+  /// Any number of descendants may have the stack's bound. Once they have queued this many states, the stack
+  /// returns to the queue, where each of its states needs a probe before it adds more.
+  static constexpr std::size_t max_stack_output_count = 256;
+  /// The task limit does not bound the time of a batch, since most probes complete no task.
+  static constexpr std::chrono::milliseconds max_batch_duration{4};
 
   struct ProbeOutcome {
     std::uint64_t task_count = 0;
@@ -148,16 +154,36 @@ class BestFirstBag final : public SearchBag<Search> {
   }
 
   [[nodiscard]] std::uint64_t compute_priority(const Bag& /*bag*/, BoundRank bound) const override {
-    return get_priority(bound);
+    return get_priority(is_queue_full() ? BoundRank::unbounded : bound);
   }
 
   [[nodiscard]] std::uint64_t get_earliest_priority() const {
     return signals_ != nullptr ? signals_->earliest_priority.load(relaxed) : UINT64_MAX;
   }
 
-  [[nodiscard]] double get_fill_ratio() const {
-    const std::uint64_t pool_size = signals_ != nullptr ? signals_->available_size.load(relaxed) : 0;
-    return static_cast<double>(pool_size + queue_.get_size()) / static_cast<double>(memory_limit_);
+  /// Returns the bytes of the node's available chunks and of the private queue.
+  [[nodiscard]] std::uint64_t get_queued_size() const {
+    return (signals_ != nullptr ? signals_->available_size.load(relaxed) : 0) + queue_.get_size();
+  }
+
+  [[nodiscard]] bool is_queue_full() const { return get_queued_size() >= memory_limit_; }
+
+  /// Continues the stack, or else probes or expands the best queued state.
+  std::uint64_t process_next_state(const YieldCondition& condition) {
+    if (is_stack_lent_) {
+      queue_stack();
+    }
+    if (bag_.size() == 0) {
+      if (drop_excluded_queue(condition)) {
+        return 0;
+      }
+      Item item = queue_.pop_item();
+      if (const std::optional<std::uint64_t> task_count = probe_item(item, condition)) {
+        return *task_count;
+      }
+      start_item(std::move(item));
+    }
+    return is_queue_full() ? Base::process_tasks(condition) : expand_stack(condition);
   }
 
   void queue_stack() {
@@ -187,6 +213,7 @@ class BestFirstBag final : public SearchBag<Search> {
   void start_item(Item item) {
     bound_state_.bag_bound = item.bound;
     bag_.push_entry(std::move(item.entry));
+    stack_output_count_ = 0;
   }
 
   std::uint64_t expand_stack(const YieldCondition& condition) {
@@ -197,6 +224,10 @@ class BestFirstBag final : public SearchBag<Search> {
     });
     policy_.record_expansion((queue_.get_item_count() - old_count) * queue_.get_entry_size(), task_count,
                              Clock::now() - start_time);
+    stack_output_count_ += queue_.get_item_count() - old_count;
+    if (stack_output_count_ >= max_stack_output_count) {
+      queue_stack();
+    }
     return task_count;
   }
 
@@ -211,7 +242,7 @@ class BestFirstBag final : public SearchBag<Search> {
         return dive.task_count;
       }
     }
-    const std::optional<Seconds> timeout = policy_.find_probe_timeout(get_fill_ratio());
+    const std::optional<Seconds> timeout = policy_.find_probe_timeout(get_queued_size(), memory_limit_);
     if (!timeout) {
       return std::nullopt;
     }
@@ -279,6 +310,7 @@ class BestFirstBag final : public SearchBag<Search> {
       }
       output.push_back(this->encode_chunk(share, bound));
       output.back().bytes.shrink_to_fit();
+      output.back().priority = get_priority(bound);
     }
     std::reverse(output.begin() + first_index, output.end());
   }
@@ -288,6 +320,7 @@ class BestFirstBag final : public SearchBag<Search> {
   const TaskSignals* signals_ = nullptr;
   StateQueue<Entry> queue_;
   ProbePolicy policy_;
+  std::size_t stack_output_count_ = 0;  ///< The states that the stack has queued.
   bool is_stack_lent_ =
       false;  ///< It holds the best state only for a publication, and that may need a probe.
 };

@@ -26,14 +26,21 @@ class ProbePolicy {
   using Clock = std::chrono::steady_clock;
   using Seconds = std::chrono::duration<double>;
 
-  /// Returns the time for a probe, or nothing if an expansion is better. `fill_ratio` is the queue's size
-  /// divided by its limit. An expansion follows only a probe that has run out of time, so this limits the
-  /// growth of the queue: to what replication carries, and ever more as it fills.
-  [[nodiscard]] std::optional<Seconds> find_probe_timeout(double fill_ratio) const {
-    const double factor = std::exp2(std::clamp(16 * (fill_ratio - 0.25), 0.0, 16.0));
+  /// Returns the time for a probe, or nothing if an expansion is better. An expansion follows only a probe
+  /// that has run out of time, so this limits the growth of the queue, which has `queued_size` bytes.
+  ///
+  /// Every queued byte is replicated, and copied again when its node leaves. Longer probes waste no larger
+  /// share of the time, so the timeout grows with the square of the size, and faster near `memory_limit`.
+  [[nodiscard]] std::optional<Seconds> find_probe_timeout(std::uint64_t queued_size,
+                                                          std::uint64_t memory_limit) const {
+    const double fill_ratio = static_cast<double>(queued_size) / static_cast<double>(memory_limit);
+    const double size_ratio = static_cast<double>(queued_size) / small_queue_size;
+    const double factor =
+        std::max(size_ratio * size_ratio, std::exp2(std::clamp(16 * (fill_ratio - 0.25), 0.0, 16.0)));
     const Seconds timeout = std::min(Seconds(expansion_size_ * factor / max_bytes_per_second), max_timeout);
-    return fill_ratio >= min_fill_ratio && timeout >= min_task_count * task_duration_ ? std::optional(timeout)
-                                                                                      : std::nullopt;
+    const bool is_queue_small = size_ratio < 1 && fill_ratio < min_fill_ratio;
+    return !is_queue_small && timeout >= min_task_count * task_duration_ ? std::optional(timeout)
+                                                                         : std::nullopt;
   }
 
   [[nodiscard]] BoundRank get_limit(BoundRank bound) const {
@@ -82,6 +89,7 @@ class ProbePolicy {
 
  private:
   static constexpr double max_bytes_per_second = 4e6;
+  static constexpr double small_queue_size = 128 << 10U;
   static constexpr double min_fill_ratio = 1.0 / 64;
   static constexpr Seconds max_timeout{0.05};  ///< A probe delays steals and checkpoints.
   static constexpr double min_task_count = 16;

@@ -3,6 +3,7 @@ lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cp
                   DEPENDS lifeline_program)
 lifeline_add_test(result_lists_test SOURCES result_lists_test.cpp DEPENDS lifeline_program)
 lifeline_add_test(bounds_test SOURCES bounds_test.cpp DEPENDS lifeline_program)
+lifeline_add_test(best_first_test SOURCES best_first_test.cpp DEPENDS lifeline_workers)
 lifeline_add_test(fold_test SOURCES fold_test.cpp DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.

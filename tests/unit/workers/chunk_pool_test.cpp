@@ -202,6 +202,12 @@ TEST(ChunkPool, LowestPriorityValueRunsFirst) {
   EXPECT_EQ(pool.take_chunk(1).bytes.get_view(), "second");
 }
 
+TEST(ChunkPool, EarlierChunksAreWithdrawnUpToTheSizeLimit) {
+  ChunkPool pool = make_busy_pool();
+  pool.add_chunks({make_chunk("a", 1), make_chunk("b", 2), make_chunk("c", 3)});
+  EXPECT_THAT(list_ids(pool.withdraw_earlier_chunks(5, UINT64_MAX, 1)), ElementsAre(make_chunk("a").id));
+}
+
 TEST(ChunkPool, EverySecondEarlierChunkIsWithdrawn) {
   ChunkPool pool = make_busy_pool();
   EXPECT_FALSE(pool.is_ordered());

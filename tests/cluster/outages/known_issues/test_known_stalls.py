@@ -2,7 +2,6 @@
 
 import json
 import os
-import resource
 import signal
 import time
 
@@ -80,35 +79,3 @@ def test_decision_with_keys_applies_few_moves_after_its_solution(cluster):
     late_count = get_call_count(cluster, "moves") - move_count
     message = f"{late_count} moves follow the solution, and {move_count} precede it"
     assert_promise(late_count <= move_count // 10, message, has_known_symptom=True)
-
-
-@mark_known_issue("a best-first bag returns after one state, which is a round trip to its process", False)
-def test_best_first_order_runs_at_full_speed_in_worker_processes(cluster):
-    def count_context_switches(uses_processes):
-        cluster.command_prefix = ["env", f"LIFELINE_WORKER_PROCESSES={int(uses_processes)}"]
-        options = ["--workers", 1, "--json", "--order", "best-first" if HAS_TRIGGER else "depth-first"]
-        start_count = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw
-        process = cluster.run_process("golomb_ruler", "run", *options, 7, timeout_s=3 * DEFAULT_TIMEOUT_S)
-        assert read_printed_result(process)["optimum"] == 25
-        task_count = json.loads(process.read_stdout())["statistics"]["task_count"]
-        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - start_count, task_count
-
-    thread_count, _ = count_context_switches(uses_processes=False)
-    process_count, task_count = count_context_switches(uses_processes=True)
-    message = f"{task_count} tasks take {process_count} context switches, and {thread_count} with threads"
-    assert_promise(process_count - thread_count <= task_count // 4, message, has_known_symptom=True)
-
-
-@mark_known_issue("at the queue's limit, each time slice adds an unfinished stack to the chunks", False)
-def test_best_first_order_stays_near_its_queue_limit(cluster):
-    """The stacks take 2 x 100 x 64 KiB, and the queue is documented to need 4 times its limit."""
-    select_limit_search(cluster, "paths")
-    options = ["--degree", 2, "--max-edge-cost", 1000, "--payload-size", 64 << 10]
-    options += ["--order", "best-first", "--queue-memory-mib", 1] * HAS_TRIGGER
-    node = cluster.start_node(100, *options, worker_count=2)
-    node.wait_for_event("first_task")
-    limit_mib = 90
-    poll_condition(lambda: node.read_peak_memory_mib() > limit_mib, 10)
-    peak_mib = node.read_peak_memory_mib()
-    assert node.is_running(), node.read_stderr()
-    assert_promise(peak_mib <= limit_mib, f"the node has grown to {peak_mib:.0f} MiB", has_known_symptom=True)
