@@ -40,11 +40,13 @@ struct StudyArguments {
   std::uint64_t key_count = 0;
   std::size_t record_padding_size = 0;
   RoundSettings rounds;
+  CallSettings calls;
   std::string tree_name;
   std::optional<std::tuple<double, double, std::uint32_t, std::int32_t>> binomial_tree;
   double task_duration_us = 276;
   double delay_us = 50;
   double message_cpu_us = 0;
+  std::int64_t byte_cpu_ns = 0;
   double network_cpu_share = 1;
   LinkCapacity link_capacity;
   double report_interval_s = 30;
@@ -63,6 +65,23 @@ void add_link_options(CLI::App& command, LinkCapacity& capacity) {
   command.add_option("--link-segments-per-second", capacity.segments_per_second)->check(CLI::Range(1.0, 1e9));
   command.add_option("--link-queue-segments", capacity.max_queued_segment_count)
       ->check(CLI::Range(1, 1'000'000));
+}
+
+void add_call_options(CLI::App& command, CallSettings& calls) {
+  CLI::Option* table =
+      command.add_option("--table-keys", calls.key_count, "Fill a table of this size, and read it twice")
+          ->excludes("--tasks", "--group-size", "--tree", "--binomial-tree", "--rounds", "--keys");
+  command.add_option("--value-bytes", calls.value_size, "Of an entry")->needs(table);
+  command.add_flag("!--single-reads", calls.is_batched, "A task waits for each of its reads")->needs(table);
+  command.add_flag("--zipf", calls.is_skewed, "The reads follow Zipf's law")->needs(table);
+  command
+      .add_option_function<std::uint64_t>(
+          "--accumulators",
+          [&calls](std::uint64_t count) {
+            calls = {.kind = CallSettings::Kind::accumulators, .key_count = count};
+          },
+          "Each task adds to one of this many accumulators, and one in 100 reads it")
+      ->excludes(table, "--group-size", "--tree", "--binomial-tree", "--rounds", "--keys");
 }
 
 void add_study_options(CLI::App& command, StudyArguments& arguments) {
@@ -99,11 +118,15 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command
       .add_option("--record-padding-bytes", arguments.record_padding_size, "Added to the task of each key")
       ->check(CLI::Range(0, 100'000));
+  add_call_options(command, arguments.calls);
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
   command.add_option("--message-cpu-us", arguments.message_cpu_us, "Of sending or receiving one message")
       ->check(CLI::Range(0.0, 1e5));
+  command.add_option("--byte-cpu-ns", arguments.byte_cpu_ns, "The same for each of its bytes")
+      ->check(CLI::Range(0, 100'000))
+      ->needs("--message-cpu-us");
   command.add_option("--network-cpu-share", arguments.network_cpu_share, "The share of a core for messages")
       ->check(CLI::Range(0.01, 1.0));
   add_link_options(command, arguments.link_capacity);
@@ -173,10 +196,20 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
     settings.cluster.workload.phase_task_counts = arguments.rounds.list_task_counts(arguments.task_count);
     settings.cluster.workload.has_set_up_phases = true;
   }
+  if (arguments.calls.key_count > 0) {
+    settings.cluster.calls = arguments.calls;
+    settings.cluster.job.initial_node_count = settings.initial_node_count;
+    settings.cluster.workload.phase_task_counts = arguments.calls.list_task_counts(arguments.task_count);
+    settings.cluster.workload.has_set_up_phases = true;
+    if (arguments.calls.kind == CallSettings::Kind::table) {  // Its tasks sleep.
+      settings.cluster.workload.task_duration = from_seconds(arguments.task_duration_us / 1e6);
+    }
+  }
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
   settings.cluster.network = {.minimum_delay = delay,
                               .maximum_jitter = delay,
                               .message_cpu_time = from_seconds(arguments.message_cpu_us / 1e6),
+                              .byte_cpu_time = Duration(arguments.byte_cpu_ns),
                               .cpu_share = arguments.network_cpu_share};
   if (arguments.link_capacity != LinkCapacity()) {
     settings.cluster.network.link_capacity = arguments.link_capacity;

@@ -10,6 +10,7 @@
 
 #include "core/process.hpp"
 #include "core/shared_views.hpp"
+#include "model/call_search.hpp"
 #include "model/round_search.hpp"
 
 namespace lifeline::detail::simulator {
@@ -26,6 +27,7 @@ struct ClusterSettings {
   /// it.
   std::shared_ptr<const TaskTree> tree;
   std::optional<RoundSettings> rounds;  ///< Like `tree`, for a workload with RoundSettings::list_task_counts.
+  std::optional<CallSettings> calls;    ///< The same with CallSettings::list_task_counts.
   /// What a slow link adds to the deadline by which replicas must stop moving.
   Duration copy_time{};
   /// The index of a process that may find itself slow without a fault, because of `network`.
@@ -39,7 +41,7 @@ struct ClusterSettings {
   bool may_fail = false;  ///< The scenario makes the job fail.
   TraceLevel trace_level = TraceLevel::none;
 
-  [[nodiscard]] bool has_tree_workers() const { return tree || rounds; }
+  [[nodiscard]] bool has_tree_workers() const { return tree || rounds || calls; }
 };
 
 /// The interface of checkers and measurements. No function may start or end a process.

@@ -159,6 +159,9 @@ Duration Network::draw_delay() {
 }
 
 void Network::charge_cpu(Endpoint& endpoint, const Packet& packet, Time& completion_time) {
+  if (conditions_.byte_cpu_time > 0ns) {
+    occupy_cpu(endpoint, conditions_.byte_cpu_time * std::ssize(packet.message));
+  }
   if (completion_time > events_->get_time()) {
     return;
   }

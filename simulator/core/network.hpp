@@ -25,7 +25,8 @@ struct NetworkConditions {
   Duration maximum_reordering_delay = 20ms;  ///< Also of a duplicate.
   /// The CPU time of sending or receiving one message. An endpoint handles its messages one after another.
   Duration message_cpu_time{};
-  double cpu_share = 1;  ///< The share of a core that an endpoint gets for its messages.
+  Duration byte_cpu_time{};  ///< The same for each byte.
+  double cpu_share = 1;      ///< The share of a core that an endpoint gets for its messages.
   /// The kernel resets the connections of an ended process that have unread data, and closes the others.
   double unread_data_probability = 0;
   std::optional<LinkCapacity> link_capacity;  ///< If present, each packet first passes QueuedLinks.

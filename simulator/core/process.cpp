@@ -3,6 +3,7 @@
 #include "core/check.hpp"
 #include "core/cluster.hpp"
 #include "core/trace.hpp"
+#include "model/blocking_workers.hpp"
 #include "model/tree_workers.hpp"
 
 namespace lifeline::detail::simulator {
@@ -64,14 +65,18 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
 
 std::unique_ptr<SimulatedWorkers> Process::make_workers() {
   const ClusterSettings& settings = cluster_->get_settings();
+  const auto get_message_time = [this] { return cluster_->get_network().get_cpu_time(get_endpoint()); };
+  if (settings.calls) {
+    return std::make_unique<BlockingWorkers>(cluster_->get_work_context(), *settings.calls,
+                                             objects_.get_gateway(), spec_.worker_count, get_message_time);
+  }
   if (settings.has_tree_workers()) {
     TreeWorkers::Search search = settings.tree.get();
     if (settings.rounds) {
       search = RoundSearch(*settings.rounds, settings.workload, objects_);
     }
-    return std::make_unique<TreeWorkers>(
-        cluster_->get_work_context(), std::move(search), spec_.worker_count,
-        [this] { return cluster_->get_network().get_cpu_time(get_endpoint()); });
+    return std::make_unique<TreeWorkers>(cluster_->get_work_context(), std::move(search), spec_.worker_count,
+                                         get_message_time);
   }
   return std::make_unique<ModelWorkers>(cluster_->get_work_context(), application_, spec_.worker_count,
                                         settings.workload.uses_objects ? &objects_ : nullptr);

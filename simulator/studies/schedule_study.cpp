@@ -4,6 +4,7 @@
 
 #include "schedule/schedule_expander.hpp"
 #include "studies/load_monitor.hpp"
+#include "studies/phase_monitor.hpp"
 #include "studies/round_monitor.hpp"
 
 namespace lifeline::detail::simulator {
@@ -129,6 +130,7 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
   RoundMonitor round_monitor(cluster);
+  PhaseMonitor phase_monitor(cluster, output);
   ScheduleDriver driver(settings, simulation);
   StudyResult result{.status = simulation.finish_run(),
                      .maximum_connection_count = monitor.get_maximum_connection_count()};
