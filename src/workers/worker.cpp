@@ -397,7 +397,9 @@ std::uint64_t Worker::get_task_limit() const {
   if (requests_->has_demand()) {
     share_wait = get_split_time() - time_;
   }
-  const std::uint64_t task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait);
+  // A crash counts against a task only if its batch has no other.
+  const bool has_single_task = is_isolated_ || bag_->is_set_up();
+  const std::uint64_t task_limit = has_single_task ? 1 : pacing_.get_task_limit(share_wait);
   return retry_plan_.task_count > 0 ? std::min(task_limit, retry_plan_.batch_size) : task_limit;
 }
 

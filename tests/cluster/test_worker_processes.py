@@ -110,7 +110,7 @@ def test_crash_outside_of_a_task(cluster, site):
 def test_repeated_crash_outside_of_a_task_fails_the_job(cluster, site):
     cluster.start_node(8, *get_fault_options(cluster, "segv"), "--fault-site", site).assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("task_crashed: ")
-    assert 3 <= count_faults(cluster) < 10
+    assert count_faults(cluster) == 3
 
 
 @OBJECT_OPTIONS
