@@ -28,6 +28,8 @@ def assert_valid_progress(document, optimum):
 
 @pytest.mark.sanitizer
 def test_bound_is_valid_and_monotonic_under_crashes_and_leaves(cluster):
+    throttle_path = cluster.directory / "throttle"  # The job then outlasts the faults.
+    throttle_path.touch()
     nodes = cluster.start_nodes(4, *FREQUENT_CHECKPOINTS, "--offset=-7", worker_count=1)
     bounds = []
 
@@ -46,6 +48,7 @@ def test_bound_is_valid_and_monotonic_under_crashes_and_leaves(cluster):
         cluster.signal_nodes([coordinator], signal_number)
         record_bound()
         nodes[nodes.index(coordinator)] = cluster.start_node(worker_count=0)
+    throttle_path.unlink()
     wait_until(record_bound, "the end of the job")
     assert bounds == sorted(bounds) and len(set(bounds)) > 2
     cluster.assert_finished({"optimum": -7, "witness": LEAF_COUNT // 2})
@@ -113,13 +116,21 @@ def test_witness_that_is_too_large_for_reports_leaves_its_value_and_the_bound(cl
 def test_suspended_job_shows_the_incumbent_of_its_snapshot(cluster):
     # Each leaf of one worker's search is better than the last, so the task count determines the incumbent.
     depth = 40
-    for _ in range(4):
+    incumbent_count = 0
+
+    def run_until_time_limit():
+        nonlocal incumbent_count
         options = ["--job-dir", cluster.job_directory, "--nodes", 1, "--workers", 1, "--time-limit-s", 1.3]
         process = cluster.run_process("frontier-search", "run", *options, "--json", depth, "--task-us", 1000)
         process.assert_exit_code(75)
         status = json.loads(process.read_stdout())
-        next_index = status["incumbent"]["witness"]["index"] + 1
+        # On a loaded host, the time limit can expire before the first leaf.
+        next_index = status["incumbent"]["witness"]["index"] + 1 if "incumbent" in status else 0
         assert status["task_count"] < sum((next_index >> level) + 1 for level in range(depth + 1))
+        incumbent_count += "incumbent" in status
+        return incumbent_count == 4
+
+    wait_until(run_until_time_limit, "four suspensions with an incumbent")
 
 
 @pytest.mark.parametrize("function_name", ["make_search", "find_initial_solution", "task"])

@@ -20,9 +20,9 @@ def test_job_with_a_lost_shard_restarts_while_its_members_are_replaced(cluster):
     def list_restart_messages():
         return [event["detail"] for node in cluster.nodes for event in node.read_events("restarted")]
 
-    deadline = time.monotonic() + 5 * RECOVERY_TIMEOUT_S
+    deadline = time.monotonic() + 2 * RECOVERY_TIMEOUT_S
     while not list_restart_messages():
-        assert time.monotonic() < deadline, f"no restart after {5 * RECOVERY_TIMEOUT_S} s"
+        assert time.monotonic() < deadline, f"no restart after {2 * RECOVERY_TIMEOUT_S} s"
         time.sleep(0.5)
         nodes.append(cluster.start_node(worker_count=1))
         nodes[-1].wait_for_event("joined")

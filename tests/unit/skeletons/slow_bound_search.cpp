@@ -1,4 +1,6 @@
-// A slow branch-and-bound whose bound improves steadily.
+// A slow branch-and-bound whose bound improves steadily. It is 15 times slower while the working directory
+// has a file `throttle`.
+#include <filesystem>
 #include <lifeline/skeletons.hpp>
 #include <thread>
 
@@ -51,7 +53,7 @@ struct SlowSearch {
   bool make_next_child(State& parent, State& child) const {
     if (parent.child_size == 0) {
       hang_if_selected("task");
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      std::this_thread::sleep_for(std::chrono::milliseconds(std::filesystem::exists("throttle") ? 75 : 5));
     }
     child = {parent.begin, parent.begin + parent.child_size, parent.child_size / 2};
     parent.begin = child.end;
