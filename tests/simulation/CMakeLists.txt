@@ -1,4 +1,5 @@
-lifeline_add_test(simulation_test LABEL simulation TIMEOUT 600
+# A simulation checks its deadlines in simulated time. The timeout only ends an endless loop, also on a loaded host.
+lifeline_add_test(simulation_test LABEL simulation TIMEOUT 1800
   SOURCES balancer_test.cpp bound_rules_test.cpp chosen_home_test.cpp client_rules_test.cpp endless_moves_test.cpp failure_detection_test.cpp handover_order_test.cpp key_rules_test.cpp known_delays_test.cpp large_input_test.cpp large_output_test.cpp last_copy_test.cpp leaver_exit_test.cpp
           membership_rules_test.cpp mutation_test.cpp object_rules_test.cpp proven_bound_test.cpp random_seeds_test.cpp recovery_rules_test.cpp retirement_test.cpp restore_rules_test.cpp scenario.cpp short_round_test.cpp snapshot_rules_test.cpp
           starved_coordinator_test.cpp study_test.cpp table_read_test.cpp task_rules_test.cpp workload_test.cpp client_log_test.cpp client_wait_test.cpp
@@ -7,4 +8,4 @@ lifeline_add_test(simulation_test LABEL simulation TIMEOUT 600
           evicted_replica_test.cpp uncommitted_update_test.cpp
   DEPENDS lifeline_simulation)
 
-lifeline_add_test(succession_test LABEL simulation TIMEOUT 600 SOURCES succession_test.cpp DEPENDS lifeline_succession)
+lifeline_add_test(succession_test LABEL simulation TIMEOUT 1800 SOURCES succession_test.cpp DEPENDS lifeline_succession)
