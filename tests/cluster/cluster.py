@@ -8,10 +8,11 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from diagnostics import format_job, format_process
-from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, wait_until
+from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, has_sanitizer, wait_until
 
 DIAGNOSTIC_STATUS_TIMEOUT_S = 5.0
-DONE_LATENCY_LIMIT_S = 5.0
+# The promise is 5 s. Under TSan, a result of 5 MB takes 2.2 s of CPU time instead of 0.1 s.
+DONE_LATENCY_LIMIT_S = 25.0 if has_sanitizer() else 5.0
 NOTICE_S = 10.0
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
 
@@ -253,7 +254,8 @@ class Cluster:
         assert statistics["run_count"] == run_count
         assert statistics["task_count"] == expected_result.get("task_count", statistics["task_count"])
         done_unix_time_ns = (self.job_directory / "result.json").stat().st_mtime_ns
-        assert (done_unix_time_ns - statistics["last_task_unix_time_ns"]) / 1e9 <= DONE_LATENCY_LIMIT_S
+        latency_s = (done_unix_time_ns - statistics["last_task_unix_time_ns"]) / 1e9
+        assert latency_s <= DONE_LATENCY_LIMIT_S, f"the result came {latency_s:.1f} s after the last task"
         for node in set(self.nodes) - set(self.killed_nodes) - set(failed_nodes):
             node.assert_exit_code(0, timeout_s=15)
         return document

@@ -22,6 +22,12 @@ Document = dict[str, Any]
 Value = TypeVar("Value")
 
 
+def has_sanitizer() -> bool:
+    """Return whether the programs in BIN_DIRECTORY belong to a sanitizer build."""
+    cache_path = BIN_DIRECTORY.parent / "CMakeCache.txt"
+    return cache_path.exists() and "LIFELINE_SANITIZERS:STRING=\n" not in cache_path.read_text()
+
+
 def wait_until(
     condition: Callable[[], Value | None], description: str, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> Value:

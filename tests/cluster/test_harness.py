@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from processes import wait_until
+from cluster import DONE_LATENCY_LIMIT_S
+from processes import REPOSITORY_DIRECTORY, wait_until
 from trees import T1, T3
 
 
@@ -43,7 +44,7 @@ def test_wrong_result_is_detected(cluster):
 
 
 def test_late_done_is_detected(cluster):
-    write_result_document(cluster, T1.get_result(), last_task_age_s=6)
+    write_result_document(cluster, T1.get_result(), last_task_age_s=int(DONE_LATENCY_LIMIT_S) + 1)
     with pytest.raises(AssertionError):
         cluster.assert_finished(T1.get_result())
 
@@ -78,3 +79,32 @@ def test_launcher_has_the_cpu_weight_of_its_node_count(cluster):
     launcher = cluster.start_launcher("--nodes", 4, "--workers", 1, *T1.get_timed_arguments(600, 4))
     assert Path(f"/proc/{launcher.pid}/autogroup").read_text().endswith(" nice -6\n")
     cluster.kill_processes()
+
+
+CTEST_LOG = """\
+1/3 Test #1: Codec.Passes ....   Passed    0.01 sec
+2/3 Test #2: Codec.Fails .....***Failed    0.01 sec
+[ RUN      ] Codec.Fails
+codec_test.cpp:7: Failure
+Expected: 1
+3/3 Test #3: Codec.Hangs .....***Timeout 120.00 sec
+"""
+PYTEST_LOG = """\
+____ test_result[4] ____
+>       assert 2 == 4
+E       assert 2 == 4
+_ _ _ _
+test_result.py:3: AssertionError
+"""
+
+
+@pytest.mark.parametrize(
+    "log, expected_indices",
+    [(CTEST_LOG, [1, 3, 4, 5]), (PYTEST_LOG, [0, 2, 4]), ("[1/2] Building\nmain.cpp:1:1: error: x\n", [1])],
+    ids=["ctest", "pytest", "compiler"],
+)
+def test_ci_lists_the_failures_of_a_log(cluster, log, expected_indices):
+    (cluster.directory / "log").write_text(log)
+    process = cluster.run_process("/usr/bin/awk", "-f", REPOSITORY_DIRECTORY / ".ci/list_failures.awk", "log")
+    expected_lines = [log.splitlines()[index] for index in expected_indices]
+    assert [line.strip() for line in process.read_stdout().splitlines()] == expected_lines
