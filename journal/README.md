@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Transport](transport.md)
 - [Flow control](flow-control.md)
 - [Fewer packets and connections in large jobs](two-hop-routing.md)
+- [A budget of packets instead of pacing](packet-budget.md)
 - [Results of any size](large-messages.md)
 - [Large values travel outside the view](large-values.md)
 

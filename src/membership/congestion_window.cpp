@@ -15,6 +15,10 @@ constexpr Duration min_timeout = std::chrono::milliseconds(60);
 constexpr Duration max_timeout = std::chrono::milliseconds(400);
 constexpr Duration target_delay = std::chrono::milliseconds(40);
 
+Duration get_queueing_delay(const CongestionWindow::Sample& sample) {
+  return sample.round_trip - sample.thread_delay - sample.min_round_trip;
+}
+
 }  // namespace
 
 CongestionWindow::CongestionWindow() : size_(std::max(initial_size, min_size)) {}
@@ -25,7 +29,7 @@ void CongestionWindow::add_sample(const Sample& sample) {
   if (sample.min_round_trip == Duration::max()) {
     return;
   }
-  const double delay_ratio = to_seconds(sample.round_trip - sample.min_round_trip) / to_seconds(target_delay);
+  const double delay_ratio = to_seconds(get_queueing_delay(sample)) / to_seconds(target_delay);
   const double error = std::clamp(1 - delay_ratio, -1.0, 1.0);
   if (error < 0 || sample.is_window_limited) {
     // The shares of one round trip's samples add up to 1.
@@ -37,14 +41,9 @@ void CongestionWindow::add_sample(const Sample& sample) {
   }
 }
 
-Duration CongestionWindow::adapt_pacing_interval(Duration interval, const Sample& sample,
-                                                 std::size_t sender_count) const {
-  if (const Duration delay = sample.round_trip - sample.min_round_trip;
-      delay > (2 * target_delay) + mean_round_trip_) {
-    return std::clamp(std::max(2 * interval, delay / 4), target_delay,
-                      target_delay * static_cast<Duration::rep>(sender_count));
-  }
-  return interval > target_delay ? interval / 2 : Duration{};
+bool CongestionWindow::is_hot_spot(const Sample& sample) const {
+  return sample.min_round_trip != Duration::max() &&
+         get_queueing_delay(sample) > (2 * target_delay) + mean_round_trip_;
 }
 
 Duration CongestionWindow::get_timeout() const {

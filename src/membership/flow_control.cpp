@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+
 #include "wire/invariant.hpp"
 #include "wire/message_names.hpp"
 
@@ -13,32 +15,74 @@ constexpr std::size_t packet_cost = 8 << 10U;
 constexpr std::size_t burst_bytes = 128 << 10U;
 constexpr std::size_t max_late_link_cost = std::size_t{256} << 10U;
 
+/// The bytes of a burst of this size cost several times as much as its packet.
+constexpr std::size_t full_packet_bytes = 48 << 10U;
+/// Beyond this size, a queue drops further messages, as that of the transport does.
+constexpr std::size_t max_queue_bytes = std::size_t{256} << 20U;
+
+/// The small bundles for one peer are this many of its round trips apart, so that a peer to which all relays
+/// send gets fewer packets as it gets slower.
+constexpr int round_trips_per_bundle = 3;
+constexpr Duration max_bundle_interval = std::chrono::milliseconds(100);
+
+/// For this long after a full packet, a receiver measures the delay of its thread.
+constexpr Duration delay_measurement_time = std::chrono::milliseconds(250);
+
 /// An acknowledgement waits this long for a message that can carry it. A large job has so many packets that
 /// it also waits for a receipt, which follows a commit.
 Duration get_acknowledgement_delay(const MemberContext& context) {
   return std::chrono::milliseconds(context.uses_group_commit() ? 10 : 2);
 }
 
-bool is_object_message(MessageType type) {
-  return type == MessageType::object_request || type == MessageType::object_reply;
+/// The same for a lazy one. It precedes the first probe of a stream, and the packet without data that TCP
+/// sends after 40 ms.
+Duration get_lazy_acknowledgement_delay(const MemberContext& context) {
+  return std::min<Duration>(std::chrono::milliseconds(30),
+                            context.get_settings().get_retry_interval() * 3 / 4);
 }
 
-bool is_always_bulk(MessageType type) {
-  return type == MessageType::append || type == MessageType::copy_piece ||
-         type == MessageType::channel_data || type == MessageType::speculative_transfer ||
-         type == MessageType::key_data || type == MessageType::value_pieces ||
-         type == MessageType::storage_request || type == MessageType::storage_reply ||
-         type == MessageType::page_reply || type == MessageType::relay_bundle;
+enum class TrafficClass : std::uint8_t {
+  membership,  ///< Never waits, since views and probes resolve what the others wait for.
+  call,        ///< Bulk if it is large.
+  stream,      ///< Always bulk, since its sender probes only when nothing is in transit.
+  all_to_all,  ///< A stream that every pair of members has. It yields to the other, *direct*, traffic.
+};
+
+TrafficClass get_traffic_class(MessageType type) {
+  switch (type) {
+    case MessageType::relay_bundle:
+    case MessageType::key_data:
+    case MessageType::key_receipt:
+      return TrafficClass::all_to_all;
+    case MessageType::append:
+    case MessageType::copy_piece:
+    case MessageType::channel_data:
+    case MessageType::speculative_transfer:
+    case MessageType::value_pieces:
+    case MessageType::storage_request:
+    case MessageType::storage_reply:
+      return TrafficClass::stream;
+    default:
+      return type < MessageType::sync_request ? TrafficClass::membership : TrafficClass::call;
+  }
 }
 
-/// Whether messages of `type` join a burst that is already waiting, instead of taking a packet of their own.
-bool is_deferrable(MessageType type) {
-  return type == MessageType::key_receipt;
+bool is_all_to_all(MessageType type) {
+  return get_traffic_class(type) == TrafficClass::all_to_all;
 }
 
-bool is_key_message(MessageType type) {
-  return type == MessageType::key_data || type == MessageType::key_receipt ||
-         type == MessageType::relay_bundle;
+/// Whether the two messages have the same epoch and body, and share their large values.
+bool is_repetition(const OutgoingMessage& first, const OutgoingMessage& second) {
+  const auto get_address = [](const Splice& splice) { return splice.bytes.get_view().data(); };
+  const std::size_t header_size = encode(first.header).size();
+  return first.header.type == second.header.type && first.header.epoch == second.header.epoch &&
+         std::ranges::equal(first.splices, second.splices, {}, get_address, get_address) &&
+         BytesView(first.bytes).substr(header_size) == BytesView(second.bytes).substr(header_size);
+}
+
+std::uint32_t to_header_microseconds(Duration duration) {
+  return static_cast<std::uint32_t>(std::min<std::int64_t>(
+      std::chrono::duration_cast<std::chrono::microseconds>(duration).count(), UINT32_MAX));
 }
 
 std::pair<NodeId, Address> make_link_id(NodeId node, const Address& address) {
@@ -71,10 +115,12 @@ FlowControl::Link& FlowControl::get_link(NodeId node, const Address& address) {
 
 template <typename Predicate>
 void FlowControl::erase_links(Predicate predicate) {
-  for (auto* list : {&key_links_, &replication_links_}) {
+  for (auto* list : {&all_to_all_links_, &direct_links_}) {
     std::erase_if(*list, [&](const Link* link) { return predicate(*link); });
   }
-  std::erase_if(acknowledgements_, [&](const auto& entry) { return predicate(*entry.second); });
+  for (auto* queue : {&all_to_all_turns_, &direct_turns_, &acknowledgements_}) {
+    std::erase_if(*queue, [&](const auto& entry) { return predicate(*entry.second); });
+  }
   std::erase_if(links_, [&](const auto& entry) {
     const Link& link = entry.second;
     if (!predicate(link)) {
@@ -122,41 +168,65 @@ bool FlowControl::is_silent(NodeId node) const {
          context_.get_time() - link->bursts.front().send_time >= context_.get_settings().lease / 4;
 }
 
-/// Whether `message` waits for the window. A small request or reply of objects blocks a task, so it waits
-/// only to keep their order. Clients send no acknowledgements.
-bool FlowControl::is_bulk(const Address& address, const OutgoingMessage& message) const {
+/// Whether `message` waits for the window. A small call blocks a task or a wave, so it waits only to keep the
+/// order of its type. Clients send no acknowledgements.
+bool FlowControl::is_bulk(const Link* link, const OutgoingMessage& message) const {
   const MessageHeader& header = message.header;
-  if (!is_object_message(header.type) || header.recipient == NodeId::none) {
-    return is_always_bulk(header.type);
+  const TrafficClass traffic_class = get_traffic_class(header.type);
+  if (traffic_class == TrafficClass::call) {
+    return header.recipient != NodeId::none &&
+           (message.get_size() >= packet_cost ||
+            (link != nullptr && link->message_counts.contains(header.type)));
   }
-  const Link* link = find_link(header.recipient, address);
-  return message.get_size() >= packet_cost || (link != nullptr && link->object_message_count > 0);
+  // A receipt needs no acknowledgement, since the sender of the keys probes for it.
+  return traffic_class != TrafficClass::membership && header.type != MessageType::key_receipt;
 }
 
 std::uint64_t FlowControl::send_message(const Address& address, OutgoingMessage message) {
-  MessageHeader& header = message.header;
-  const bool needs_window = is_bulk(address, message);
-  if (!needs_window && find_link(header.recipient, address) == nullptr) {
+  const MessageHeader& header = message.header;
+  const Link* known_link = find_link(header.recipient, address);
+  const bool needs_window = is_bulk(known_link, message);
+  if (!needs_window && known_link == nullptr) {
+    ++write_count_;
     count_and_transmit(address, std::move(message));
     return 0;
   }
   Link& link = get_link(header.recipient, address);
-  if (!needs_window && (link.ready_list == nullptr || !is_deferrable(header.type))) {
-    send_with_acknowledgement(link, address, std::move(message));
-    return 0;
-  }
-  const std::uint64_t sequence = header.flow_sequence = needs_window ? ++link.last_sequence : 0;
-  link.address = address;
-  link.replication_count += is_key_message(header.type) ? 0 : 1;
-  link.object_message_count += is_object_message(header.type) ? 1 : 0;
-  link.queued_bytes += message.get_size();
-  queued_bytes_ += message.get_size();
-  link.queue.push_back({.message = std::move(message), .queue_time = context_.get_time()});
   const bool was_congested = is_congested();
+  std::uint64_t sequence = 0;
+  const bool can_wait = link.ready_list != nullptr || (context_.uses_group_commit() && may_send(link));
+  if (needs_window || (can_wait && is_all_to_all(header.type))) {
+    link.address = address;
+    sequence = queue_message(link, std::move(message), needs_window);
+  } else {
+    send_with_acknowledgement(link, address, std::move(message));
+  }
   schedule_link(link);
+  grant_turns();
   if (!was_congested) {
     send_bursts();
   }
+  return sequence;
+}
+
+std::uint64_t FlowControl::queue_message(Link& link, OutgoingMessage message, bool needs_window) {
+  MessageHeader& header = message.header;
+  const bool is_large_call = !message.splices.empty() && get_traffic_class(header.type) == TrafficClass::call;
+  if (link.queued_bytes >= max_queue_bytes ||
+      (is_large_call &&
+       std::ranges::any_of(link.large_calls, std::bind_front(is_repetition, std::cref(message))))) {
+    context_.trace_branch("bulk_message_dropped");
+    return link.last_sequence;
+  }
+  const std::uint64_t sequence = header.flow_sequence = needs_window ? ++link.last_sequence : 0;
+  if (is_large_call) {
+    link.large_calls.push_back(message);
+  }
+  link.direct_count += is_all_to_all(header.type) ? 0 : 1;
+  ++link.message_counts[header.type];
+  link.queued_bytes += message.get_size();
+  queued_bytes_ += message.get_size();
+  link.queue.push_back({.message = std::move(message), .queue_time = context_.get_time()});
   check_time_ = std::min(check_time_, context_.get_time() + get_check_interval());
   context_.wake_at(check_time_);
   return sequence;
@@ -175,20 +245,30 @@ std::string FlowControl::describe_traffic() const {
     text += fmt::format("{}{} {} {}", text.empty() ? "" : "; ", get_message_name(type), traffic.message_count,
                         traffic.byte_count);
   }
-  return text;
+  return fmt::format("{}{}writes {} 0", text, text.empty() ? "" : "; ", write_count_);
 }
 
 bool FlowControl::may_send(const Link& link) const {
-  if (link.replication_count > 0) {
+  if (link.direct_count > 0) {
     return !link.is_late || link.cost < max_late_link_cost || link.node == NodeId::none;
   }
-  return !link.is_late && (link.pacing_interval == Duration{} ||
-                           (link.bursts.empty() && context_.get_time() >= link.pacing_end_time));
+  return !link.is_late && (!link.is_hot_spot || link.bursts.empty());
+}
+
+bool FlowControl::needs_turn(const Link& link) const {
+  return context_.uses_group_commit() && !link.has_turn && link.write_time != context_.get_time() &&
+         link.queued_bytes < full_packet_bytes;
 }
 
 void FlowControl::schedule_link(Link& link) {
-  std::deque<Link*>* list = link.replication_count > 0 ? &replication_links_ : &key_links_;
-  list = link.queue.empty() || !may_send(link) ? nullptr : list;
+  const bool is_waiting = !link.queue.empty() && may_send(link);
+  const bool is_direct = link.direct_count > 0;
+  // A link that has waited for the window keeps its position.
+  const bool is_ready = is_waiting && (link.ready_list != nullptr || !needs_turn(link));
+  TurnQueue& turn_queue = is_direct ? direct_turns_ : all_to_all_turns_;
+  set_turn_queue(link, is_waiting && !is_ready ? &turn_queue : nullptr);
+  std::deque<Link*>* list = is_direct ? &direct_links_ : &all_to_all_links_;
+  list = is_ready ? list : nullptr;
   if (link.ready_list == list) {
     return;
   }
@@ -201,15 +281,47 @@ void FlowControl::schedule_link(Link& link) {
   link.ready_list = list;
 }
 
-/// Keys cause log entries, so those and copies get seven turns in eight once they fill a burst, and otherwise
+void FlowControl::set_turn_queue(Link& link, TurnQueue* queue) {
+  if (link.turn_queue == queue) {
+    return;
+  }
+  if (link.turn_queue != nullptr) {
+    link.turn_queue->erase(link.turn_entry);
+  }
+  link.turn_queue = queue;
+  if (queue != nullptr) {
+    const Duration interval =
+        queue == &all_to_all_turns_ && link.message_counts.contains(MessageType::relay_bundle)
+            ? std::min(round_trips_per_bundle * link.last_round_trip, max_bundle_interval)
+            : Duration{};
+    link.turn_entry = queue->emplace(std::max(context_.get_time(), link.burst_time + interval), &link);
+  }
+}
+
+/// A node has few direct peers, whose commits all other traffic waits for. They get one turn in three.
+void FlowControl::grant_turns() {
+  while (true) {
+    const bool is_all_to_all_due =
+        !all_to_all_turns_.empty() && context_.is_due(all_to_all_turns_.begin()->first);
+    if ((!is_all_to_all_due && direct_turns_.empty()) || !context_.is_due(budget_.get_next_time())) {
+      return;
+    }
+    const bool is_direct_turn = !is_all_to_all_due || (!direct_turns_.empty() && ++turn_count_ % 3 == 0);
+    Link& link = *(is_direct_turn ? direct_turns_ : all_to_all_turns_).begin()->second;
+    budget_.count_packet(context_.get_time());
+    link.has_turn = true;
+    schedule_link(link);
+  }
+}
+
+/// Keys cause log entries, so those and copies get seven bursts in eight once they fill one, and otherwise
 /// one in three.
 FlowControl::Link& FlowControl::take_next_link() {
-  const bool has_backlog =
-      !replication_links_.empty() && replication_links_.front()->queued_bytes >= burst_bytes;
-  ++turn_count_;
-  const bool is_replication_turn =
-      has_backlog ? turn_count_ % 8 != 0 : !replication_links_.empty() && turn_count_ % 3 == 0;
-  std::deque<Link*>& list = is_replication_turn || key_links_.empty() ? replication_links_ : key_links_;
+  const bool has_backlog = !direct_links_.empty() && direct_links_.front()->queued_bytes >= burst_bytes;
+  ++burst_count_;
+  const bool is_direct =
+      has_backlog ? burst_count_ % 8 != 0 : !direct_links_.empty() && burst_count_ % 3 == 0;
+  std::deque<Link*>& list = is_direct || all_to_all_links_.empty() ? direct_links_ : all_to_all_links_;
   Link& link = *list.front();
   list.pop_front();
   link.ready_list = nullptr;
@@ -225,12 +337,17 @@ void FlowControl::send_bursts() {
 }
 
 void FlowControl::send_burst(Link& link) {
+  const std::size_t max_byte_count =
+      link.is_hot_spot && link.direct_count == 0 ? full_packet_bytes : burst_bytes;
   std::size_t byte_count = 0;
-  for (; !link.queue.empty() && byte_count < burst_bytes; link.queue.pop_front()) {
+  for (; !link.queue.empty() && byte_count < max_byte_count; link.queue.pop_front()) {
     QueuedMessage& queued = link.queue.front();
+    const MessageType type = queued.message.header.type;
     byte_count += queued.message.get_size();
-    link.replication_count -= is_key_message(queued.message.header.type) ? 0 : 1;
-    link.object_message_count -= is_object_message(queued.message.header.type) ? 1 : 0;
+    link.direct_count -= is_all_to_all(type) ? 0 : 1;
+    if (--link.message_counts.at(type) == 0) {
+      link.message_counts.erase(type);
+    }
     if (queued.message.header.flow_sequence != 0) {
       send_bulk_message(link, std::move(queued));
     } else {
@@ -239,18 +356,28 @@ void FlowControl::send_burst(Link& link) {
   }
   link.queued_bytes -= byte_count;
   queued_bytes_ -= byte_count;
+  link.has_turn = false;
+  link.burst_time = context_.get_time();
 }
 
 void FlowControl::send_bulk_message(Link& link, QueuedMessage queued) {
   const Time now = context_.get_time();
+  MessageHeader& header = queued.message.header;
   // A message that filled the window alone would leave the link idle during its acknowledgement.
   std::size_t cost = std::min(queued.message.get_size(), window_.get_size() / 2);
+  // Lazy acknowledgements hold at most half of the window, so no message waits for their timer.
+  header.allows_lazy_acknowledgement = context_.uses_group_commit() && !link.is_hot_spot &&
+                                       total_cost_ - late_cost_ + cost < window_.get_size() / 2;
   if (link.bursts.empty() || link.bursts.back().send_time != now || link.bursts.back().cost >= burst_bytes) {
-    link.bursts.push_back({.queue_time = queued.queue_time, .send_time = now});
-    cost += packet_cost;
+    link.bursts.push_back({.queue_time = queued.queue_time,
+                           .send_time = now,
+                           .thread_delay = delay_meter_.get_total_delay(now)});
+    cost += header.allows_lazy_acknowledgement ? 0 : packet_cost;
   }
-  link.bursts.back().last_sequence = queued.message.header.flow_sequence;
-  link.bursts.back().cost += cost;
+  Burst& burst = link.bursts.back();
+  burst.last_sequence = header.flow_sequence;
+  burst.cost += cost;
+  burst.is_lazy &= header.allows_lazy_acknowledgement;
   link.cost += cost;
   total_cost_ += cost;
   late_cost_ += link.is_late ? cost : 0;
@@ -258,43 +385,65 @@ void FlowControl::send_bulk_message(Link& link, QueuedMessage queued) {
 }
 
 void FlowControl::send_with_acknowledgement(Link& link, const Address& address, OutgoingMessage message) {
+  const Time now = context_.get_time();
   // A large message would delay the acknowledgement, and the transport finds its duplicates by their bytes.
-  if (message.splices.empty()) {
+  if (message.splices.empty() && link.received_sequence > 0) {
     message.header.flow_acknowledgement = link.received_sequence;
+    message.header.flow_hold_us = to_header_microseconds(now - link.receive_time);
+    message.header.flow_read_delay_us = to_header_microseconds(link.read_delay);
     link.acknowledgement_time = never;
   }
+  write_count_ += std::exchange(link.write_time, now) != now ? 1 : 0;
   std::ranges::copy(encode(message.header), message.bytes.begin());
   count_and_transmit(address, std::move(message));
 }
 
-bool FlowControl::on_header(const Address& source, const MessageHeader& header) {
+bool FlowControl::on_header(const Address& source, const MessageHeader& header, std::size_t body_size) {
   if (header.flow_sequence == 0 && header.flow_acknowledgement == 0) {
     return false;
   }
   Link& link = get_link(header.sender, source);
   if (header.flow_sequence > 0) {
-    link.received_sequence = std::max(link.received_sequence, header.flow_sequence);
-    if (link.acknowledgement_time == never) {
-      link.acknowledgement_time = context_.get_time() + get_acknowledgement_delay(context_);
-      acknowledgements_.emplace_back(link.acknowledgement_time, &link);
-    }
+    record_arrival(link, header, body_size);
   }
-  return record_acknowledgement(link, header.flow_acknowledgement);
+  return record_acknowledgement(link, header);
+}
+
+void FlowControl::record_arrival(Link& link, const MessageHeader& header, std::size_t body_size) {
+  const Time now = context_.get_time();
+  if (header.flow_sequence > link.received_sequence) {
+    link.received_sequence = header.flow_sequence;
+    link.receive_time = now;
+    link.read_delay = delay_meter_.get_current_delay(now);
+  }
+  if (body_size >= full_packet_bytes) {
+    large_message_time_ = now;
+  }
+  const Time time = now + (header.allows_lazy_acknowledgement ? get_lazy_acknowledgement_delay(context_)
+                                                              : get_acknowledgement_delay(context_));
+  if (time < link.acknowledgement_time) {
+    link.acknowledgement_time = time;
+    acknowledgements_.emplace(time, &link);
+  }
 }
 
 void FlowControl::record_receipt(const Address& address, std::uint64_t sequence) {
-  record_acknowledgement(get_link(NodeId::none, address), sequence);
+  record_acknowledgement(get_link(NodeId::none, address), {.flow_acknowledgement = sequence});
 }
 
 void FlowControl::close_link(const Address& address) {
   erase_links([&](const Link& link) { return link.node == NodeId::none && link.address == address; });
 }
 
-bool FlowControl::record_acknowledgement(Link& link, std::uint64_t sequence) {
+bool FlowControl::record_acknowledgement(Link& link, const MessageHeader& header) {
+  const std::uint64_t sequence = header.flow_acknowledgement;
   if (link.bursts.empty() || link.bursts.front().last_sequence > sequence) {
     return false;
   }
   set_late(link, false);
+  while (!link.large_calls.empty() && link.large_calls.front().header.flow_sequence <= sequence) {
+    link.large_calls.pop_front();
+  }
   Burst last_burst;
   std::size_t cost = 0;
   for (; !link.bursts.empty() && link.bursts.front().last_sequence <= sequence; link.bursts.pop_front()) {
@@ -302,7 +451,7 @@ bool FlowControl::record_acknowledgement(Link& link, std::uint64_t sequence) {
     cost += link.bursts.front().cost;
   }
   check_invariant(cost <= link.cost && link.cost <= total_cost_, "the costs are the sums of their bursts");
-  add_sample(link, last_burst, cost);
+  add_sample(link, last_burst, cost, header);
   link.cost -= cost;
   total_cost_ -= cost;
   link.probe_time = never;
@@ -311,32 +460,36 @@ bool FlowControl::record_acknowledgement(Link& link, std::uint64_t sequence) {
   return true;
 }
 
-void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost) {
+void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost, const MessageHeader& header) {
   const Time now = context_.get_time();
-  const CongestionWindow::Sample sample{.round_trip = now - burst.send_time,
-                                        .min_round_trip = link.min_round_trip,
-                                        .acknowledged_cost = cost,
-                                        .total_cost = total_cost_,
-                                        .is_window_limited = is_congested()};
+  const Time end_time = std::max(now - std::chrono::microseconds(header.flow_hold_us), burst.send_time);
+  const CongestionWindow::Sample sample{
+      .round_trip = end_time - burst.send_time,
+      .thread_delay = delay_meter_.get_total_delay(now) - burst.thread_delay +
+                      std::chrono::microseconds(header.flow_read_delay_us),
+      .min_round_trip = link.min_round_trip,
+      .acknowledged_cost = cost,
+      .total_cost = total_cost_,
+      .is_window_limited = is_congested() || (context_.uses_group_commit() &&
+                                              total_cost_ - late_cost_ >= window_.get_size() / 2)};
   // The limit keeps one peer that resumes from a pause from dominating the mean.
   delivery_time_ +=
-      std::min(now - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
-  // Only a burst that was sent after the interval's latest change shows its effect. The bursts that one stall
-  // of the peer has delayed would otherwise each double it, up to a limit that grows with the members. A
-  // small job has a low limit, and the rule is unmeasured on its slow links
-  // (journal/record-home-overload.md).
-  if (!context_.uses_group_commit() || link.pacing_interval == Duration{} ||
-      burst.send_time >= link.pacing_end_time - link.pacing_interval) {
-    link.pacing_interval =
-        window_.adapt_pacing_interval(link.pacing_interval, sample, context_.get_view().members.size());
-    link.pacing_end_time = now + link.pacing_interval;
-  }
+      std::min(end_time - burst.queue_time - delivery_time_, delivery_time_ + window_.get_timeout()) / 16;
+  link.is_hot_spot = window_.is_hot_spot(sample);
+  link.last_round_trip = sample.round_trip;
   link.min_round_trip = std::min(link.min_round_trip, sample.round_trip);
   window_.add_sample(sample);
+  budget_.add_sample(sample.round_trip, link.min_round_trip);
 }
 
 bool FlowControl::is_overdue(const Link& link) const {
-  return !link.bursts.empty() && context_.get_time() - link.bursts.front().send_time >= window_.get_timeout();
+  if (link.bursts.empty()) {
+    return false;
+  }
+  const Time now = context_.get_time();
+  const Burst& burst = link.bursts.front();
+  return now - burst.send_time - (delay_meter_.get_total_delay(now) - burst.thread_delay) >=
+         window_.get_timeout() + (burst.is_lazy ? get_lazy_acknowledgement_delay(context_) : Duration{});
 }
 
 Duration FlowControl::get_check_interval() const {
@@ -357,23 +510,32 @@ void FlowControl::poll() {
     check_timeouts();
   }
   const bool was_congested = is_congested();
+  grant_turns();
   send_bursts();
+  send_acknowledgements();
   if (was_congested && !is_congested()) {
     context_.wake_at(context_.get_time());  // For the producers that wait for has_capacity().
   }
-  send_acknowledgements();
+  delay_meter_.poll(context_, total_cost_ - late_cost_ >= full_packet_bytes ||
+                                  context_.get_time() < large_message_time_ + delay_measurement_time);
 }
 
 void FlowControl::send_acknowledgements() {
-  for (; !acknowledgements_.empty(); acknowledgements_.pop_front()) {
-    const auto [time, link] = acknowledgements_.front();
+  for (; !acknowledgements_.empty(); acknowledgements_.erase(acknowledgements_.begin())) {
+    const auto [time, link] = *acknowledgements_.begin();
     if (link->acknowledgement_time != time) {
       continue;
     }
     if (!context_.is_due(time)) {
       return;
     }
-    send_with_acknowledgement(*link, link->address, make_message<FlowAcknowledgement>(*link));
+    // The packet leaves in any case, so a burst that waits for its turn can be in it.
+    link->has_turn = link->has_turn || link->turn_queue != nullptr;
+    schedule_link(*link);
+    send_bursts();
+    if (link->acknowledgement_time == time) {
+      send_with_acknowledgement(*link, link->address, make_message<FlowAcknowledgement>(*link));
+    }
   }
 }
 
@@ -399,8 +561,7 @@ void FlowControl::probe_link(Link& link) {
   const Duration max_interval = settings.get_retry_interval() *
                                 std::clamp<Duration::rep>(std::ssize(context_.get_view().members) / 8, 1, 8);
   if (now - previous_time >=
-      (2 * link.pacing_interval) +
-          std::clamp(previous_time - start_time, settings.get_retry_interval(), max_interval)) {
+      std::clamp(previous_time - start_time, settings.get_retry_interval(), max_interval)) {
     context_.trace_branch("link_probed");
     link.probe_time = now;
     OutgoingMessage probe = make_message<FlowProbe>(link);

@@ -1,4 +1,5 @@
-// Bounds the bulk traffic that one node has in transit to all its peers (journal/flow-control.md).
+// Bounds the bulk traffic that one node has in transit to all its peers (journal/flow-control.md,
+// journal/packet-budget.md).
 #pragma once
 
 #include <deque>
@@ -8,6 +9,8 @@
 #include "lifeline/detail/codec.hpp"
 #include "membership/congestion_window.hpp"
 #include "membership/member_context.hpp"
+#include "membership/packet_budget.hpp"
+#include "membership/thread_delay_meter.hpp"
 #include "wire/message.hpp"
 
 namespace lifeline::detail {
@@ -47,10 +50,12 @@ struct FlowProbe {
   static constexpr Lane lane = Lane::data;
 };
 
-/// All messages of a member pass through it. *Bulk* messages (log entries, copies, channel payloads, keys,
-/// values, and large requests and replies of objects) share one CongestionWindow. While that is full they
-/// wait in one queue for each peer. The queues are served round-robin, each with a whole *burst*, so messages
-/// share packets more as the load rises.
+/// All messages of a member pass through it. *Bulk* messages, which are the large ones and those of streams,
+/// wait in one queue for each peer, and leave it in *bursts*. The queues are served round-robin under two
+/// limits, so messages share packets more as the load rises:
+///
+/// - All bursts in transit share one CongestionWindow.
+/// - In a large job, a burst that fills no packet also needs a *turn* from the node's PacketBudget.
 ///
 /// An acknowledgement only says that a message has left the network. Nothing is sent again at this level.
 class FlowControl {
@@ -61,7 +66,7 @@ class FlowControl {
   std::uint64_t send_message(const Address& address, OutgoingMessage message);
 
   /// Takes the header of each message from a member. Returns whether it acknowledges a further burst.
-  bool on_header(const Address& source, const MessageHeader& header);
+  bool on_header(const Address& source, const MessageHeader& header, std::size_t body_size = 0);
 
   // A process that is addressed without a node id sends no acknowledgement in its headers. The layer that
   // sends it bulk messages reports their receipts, and their end.
@@ -85,15 +90,17 @@ class FlowControl {
   [[nodiscard]] bool is_silent(NodeId node) const;
 
   /// Whether some message waits for the window.
-  [[nodiscard]] bool is_congested() const { return !key_links_.empty() || !replication_links_.empty(); }
+  [[nodiscard]] bool is_congested() const { return !all_to_all_links_.empty() || !direct_links_.empty(); }
 
-  /// The moving mean of the time from send_message() to the acknowledgement.
+  /// The moving mean of the time from send_message() to the acknowledgement, without the time for
+  /// which the peer holds that.
   [[nodiscard]] Duration get_delivery_time() const { return delivery_time_; }
 
   /// The members that have not acknowledged a probe. Valid until the next poll.
   [[nodiscard]] const std::vector<NodeId>& get_probed_nodes() const { return probed_nodes_; }
 
-  /// Lists the number and the bytes of the messages that this member has sent, by type.
+  /// Lists the number and the bytes of the messages that this member has sent, by type, and the number of
+  /// `writes`: the groups of them that went to one peer at one time.
   [[nodiscard]] std::string describe_traffic() const;
 
  private:
@@ -116,32 +123,46 @@ class FlowControl {
     std::size_t cost = 0;
     Time queue_time{};  ///< Of its first message.
     Time send_time{};
+    Duration thread_delay{};  ///< ThreadDelayMeter::get_total_delay() at `send_time`.
+    bool is_lazy = true;      ///< All its messages allow a lazy acknowledgement.
   };
+
+  struct Link;
+  /// Links by the earliest time of their turn.
+  using TurnQueue = std::multimap<Time, Link*>;
 
   struct Link {
     NodeId node = NodeId::none;
     Address address;
     std::deque<QueuedMessage> queue;
     std::size_t queued_bytes = 0;
-    std::size_t replication_count = 0;        ///< The messages in `queue` that do not carry keys.
-    std::size_t object_message_count = 0;     ///< In `queue`.
+    std::map<MessageType, std::size_t> message_counts;  ///< Of `queue`.
+    std::size_t direct_count = 0;             ///< The messages in `queue` that are not all-to-all traffic.
     std::deque<Link*>* ready_list = nullptr;  ///< The one that contains it.
+    TurnQueue* turn_queue = nullptr;          ///< The same.
+    TurnQueue::iterator turn_entry;
+    bool has_turn = false;
+    Time write_time = Time::min();  ///< Of the latest message. Another one at that time shares its packet.
+    Time burst_time = Time::min();  ///< Of the latest burst.
 
     std::uint64_t last_sequence = 0;  ///< Of the queued and the sent messages.
+    /// The queued or unacknowledged calls with large values, whose senders may repeat them on a timer.
+    std::deque<OutgoingMessage> large_calls;
 
     std::deque<Burst> bursts;  ///< Unacknowledged.
     std::size_t cost = 0;      ///< Of `bursts`.
     Duration min_round_trip = Duration::max();
+    Duration last_round_trip{};
     /// Its first burst is overdue. `cost` then does not count toward the window, and has a limit of its own,
     /// so a silent or slow peer delays only its own messages.
     bool is_late = false;
     Time probe_time = never;  ///< Of the latest probe since the latest acknowledgement.
-    /// While the peer is a hot spot, each burst of keys follows the acknowledgement of the previous one by
-    /// this time. One burst in transit from every member would already overflow the peer's queue.
-    Duration pacing_interval{};
-    Time pacing_end_time{};
+    /// The latest acknowledgement has shown a long queue. All-to-all traffic then has one burst in transit.
+    bool is_hot_spot = false;
 
     std::uint64_t received_sequence = 0;
+    Time receive_time{};                ///< Of the message with `received_sequence`.
+    Duration read_delay{};              ///< The lateness of the thread at `receive_time`.
     Time acknowledgement_time = never;  ///< When `received_sequence` needs a message of its own.
   };
 
@@ -152,17 +173,22 @@ class FlowControl {
   template <typename Message>
   [[nodiscard]] OutgoingMessage make_message(const Link& link) const;
 
-  [[nodiscard]] bool is_bulk(const Address& address, const OutgoingMessage& message) const;
+  [[nodiscard]] bool is_bulk(const Link* link, const OutgoingMessage& message) const;
+  std::uint64_t queue_message(Link& link, OutgoingMessage message, bool needs_window);
   void count_and_transmit(const Address& address, OutgoingMessage message);
   void schedule_link(Link& link);
   [[nodiscard]] bool may_send(const Link& link) const;
+  [[nodiscard]] bool needs_turn(const Link& link) const;
+  void set_turn_queue(Link& link, TurnQueue* queue);
+  void grant_turns();
   Link& take_next_link();
   void send_bursts();
   void send_burst(Link& link);
   void send_bulk_message(Link& link, QueuedMessage queued);
   void send_with_acknowledgement(Link& link, const Address& address, OutgoingMessage message);
-  bool record_acknowledgement(Link& link, std::uint64_t sequence);
-  void add_sample(Link& link, const Burst& burst, std::size_t cost);
+  void record_arrival(Link& link, const MessageHeader& header, std::size_t body_size);
+  bool record_acknowledgement(Link& link, const MessageHeader& header);
+  void add_sample(Link& link, const Burst& burst, std::size_t cost, const MessageHeader& header);
   [[nodiscard]] bool is_overdue(const Link& link) const;
   [[nodiscard]] Duration get_check_interval() const;
   void set_late(Link& link, bool is_late);
@@ -172,13 +198,20 @@ class FlowControl {
 
   MemberContext& context_;
   CongestionWindow window_;
+  PacketBudget budget_;
+  ThreadDelayMeter delay_meter_;
+  Time large_message_time_ = Time::min();  ///< Of the latest full packet that has arrived.
   std::map<LinkId, Link> links_;
   // The links that wait only for the window. Keys go to all members, so they would get nearly all turns of a
   // single list, and a commit would wait for a whole cycle.
-  std::deque<Link*> key_links_;
-  std::deque<Link*> replication_links_;
+  std::deque<Link*> all_to_all_links_;
+  std::deque<Link*> direct_links_;
+  std::size_t burst_count_ = 0;
+  // The links that wait for the budget, divided in the same way.
+  TurnQueue all_to_all_turns_;
+  TurnQueue direct_turns_;
   std::size_t turn_count_ = 0;
-  std::deque<std::pair<Time, Link*>> acknowledgements_;  ///< In order of time. Some are outdated.
+  std::multimap<Time, Link*> acknowledgements_;  ///< Some are outdated.
   std::vector<NodeId> probed_nodes_;
   std::size_t queued_bytes_ = 0;
   std::size_t total_cost_ = 0;  ///< Of all links.
@@ -186,6 +219,7 @@ class FlowControl {
   Duration delivery_time_{};
   Time check_time_ = never;
   std::map<MessageType, Traffic> traffic_;
+  std::uint64_t write_count_ = 0;
 };
 
 }  // namespace lifeline::detail

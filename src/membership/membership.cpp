@@ -56,7 +56,7 @@ void Membership::on_message(const Address& source, BytesView message) {
   if (header.type != MessageType::rejection) {
     detector_.record_epoch(sender.id, sender.epoch);
   }
-  if (header.sender != NodeId::none && messenger_.get_flow_control().on_header(source, header)) {
+  if (header.sender != NodeId::none && messenger_.get_flow_control().on_header(source, header, body.size())) {
     detector_.record_round_trip(sender.id);
   }
   if (header.epoch <= context_.get_view().epoch || is_independent_of_view(header.type)) {

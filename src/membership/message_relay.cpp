@@ -10,10 +10,6 @@ constexpr std::size_t bundle_bytes = std::size_t{64} << 10U;
 /// A whole row can send to one hot or silent destination. Beyond this size, a relay drops their messages.
 constexpr std::size_t max_outbox_bytes = std::size_t{8} << 20U;
 
-/// A single message leaves at once. Those that follow it within the interval share a bundle.
-constexpr Duration bundle_interval_per_member = std::chrono::microseconds(20);
-constexpr Duration max_bundle_interval = std::chrono::milliseconds(20);
-
 std::size_t get_size(const RelayedMessage& message) {
   return sizeof(RelayedMessage) + message.body.size();
 }
@@ -113,8 +109,7 @@ void MessageRelay::on_bundle(const Sender& sender, RelayBundle bundle) {
 void MessageRelay::poll() {
   for (auto entry = outboxes_.begin(); entry != outboxes_.end() && queued_message_count_ > 0; ++entry) {
     auto& [hop, outbox] = *entry;
-    while (!outbox.messages.empty() && messenger_.get_flow_control().has_capacity(hop) &&
-           (outbox.byte_count >= bundle_bytes || context_.is_due(outbox.resume_time))) {
+    while (!outbox.messages.empty() && messenger_.get_flow_control().has_capacity(hop)) {
       send_bundle(hop, outbox);
     }
   }
@@ -131,8 +126,6 @@ void MessageRelay::send_bundle(NodeId hop, Outbox& outbox) {
   }
   outbox.byte_count -= byte_count;
   queued_message_count_ -= bundle.messages.size();
-  const Duration interval = bundle_interval_per_member * context_.get_view().members.size();
-  outbox.resume_time = context_.get_time() + std::min(interval, max_bundle_interval);
   messenger_.send(hop, bundle);
 }
 

@@ -24,7 +24,7 @@ struct RelayBundle {
 };
 
 /// The slots of a view form a grid. A message travels along its origin's row and then along its destination's
-/// column, so a member has about 2 sqrt(N) peers, and the messages of one hop share packets.
+/// column, so a member has about 2 sqrt(N) peers, and FlowControl lets the messages of one hop share packets.
 ///
 /// A relay may lose or reorder messages. Only streams with end-to-end receipts and probes use it.
 class MessageRelay {
@@ -49,7 +49,6 @@ class MessageRelay {
   struct Outbox {
     std::deque<RelayedMessage> messages;
     std::size_t byte_count = 0;
-    Time resume_time{};  ///< The earliest time of the next bundle that is not full.
   };
 
   [[nodiscard]] std::size_t get_position(NodeId node);

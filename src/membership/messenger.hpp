@@ -98,7 +98,8 @@ class Messenger {
   /// no longer in transit, so a slow connection is never loaded with duplicates.
   template <typename Message>
   void send_unless_in_transit(NodeId recipient, const Message& message, Time& send_time) {
-    if (send_time == never || get_echoed_time(recipient) > send_time ||
+    if (send_time == never ||
+        (get_echoed_time(recipient) > send_time && !flow_control_.is_in_transit(send_time, recipient)) ||
         encode(message).size() <= max_repeated_size) {
       send_time = context_.get_time();
       send(recipient, message);

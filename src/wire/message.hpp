@@ -109,6 +109,9 @@ struct MessageHeader {
   Epoch epoch = 0;
   std::uint64_t flow_sequence = 0;  ///< Unless it is 0, the recipient acknowledges it. See FlowControl.
   std::uint64_t flow_acknowledgement = 0;  ///< The highest `flow_sequence` received from the recipient, or 0.
+  std::uint32_t flow_hold_us = 0;          ///< Since the sender has read the acknowledged message.
+  std::uint32_t flow_read_delay_us = 0;    ///< The lateness of the sender's thread when it did so.
+  bool allows_lazy_acknowledgement = false;  ///< The sender's window does not wait for the acknowledgement.
 };
 
 }  // namespace lifeline::detail

@@ -178,8 +178,7 @@ TEST_P(PartialPartition, R149ShardsServeWhileTwoRacksLackTheirLink) {
     EXPECT_LE(latency, 8s);
     return;
   }
-  ASSERT_LE(latency, 9s);
-  expect_known_issue(latency > 8s, "the evicted nodes return in turn, and their stalls overlap");
+  excuse_known_delay(latency, 8s, 9s, "the evicted nodes return in turn, and their stalls overlap");
 }
 
 TEST_P(PartialPartition, R150R151ShardsServeWhileMostVotersCannotReachTheirReplicas) {

@@ -2,6 +2,7 @@
 #include "membership/flow_control.hpp"
 
 #include "keys/messages.hpp"
+#include "membership/message_relay.hpp"
 #include "object_store/messages.hpp"
 #include "recording_member.hpp"
 #include "replication/messages.hpp"
@@ -25,6 +26,21 @@ class BulkTraffic : public RecordingMember {
     }
   }
 
+  void add_members(std::uint32_t member_count) {
+    change_view([&](View& view) {
+      for (std::uint32_t number = 5; number <= member_count; ++number) {
+        view.members.push_back({.id = NodeId{number}});
+      }
+    });
+  }
+
+  /// Advances the time as an idle thread does, which polls punctually.
+  void wait_for(Duration duration) {
+    for (; duration > 0ms; duration -= 1ms) {
+      poll_after(std::min<Duration>(duration, 1ms));
+    }
+  }
+
   void poll_after(Duration duration) {
     advance_time(duration);
     get_flow_control().poll();
@@ -37,8 +53,31 @@ class BulkTraffic : public RecordingMember {
     return count;
   }
 
-  void acknowledge_keys(NodeId peer) {
-    get_flow_control().on_header({}, {.sender = peer, .flow_acknowledgement = received_counts_[peer]});
+  void acknowledge_keys(NodeId peer, MessageHeader header = {}) {
+    header.sender = peer;
+    header.flow_acknowledgement = received_counts_[peer];
+    get_flow_control().on_header({}, header);
+  }
+
+  /// Keeps a backlog for all peers on a fast link. After a first round trip of 1 ms, `pass_time` takes the
+  /// time of each further one, and its acknowledgements have `header`. Returns as run_round_trips().
+  std::size_t run_delayed_round_trips(const std::function<void()>& pass_time, const MessageHeader& header) {
+    std::size_t count = 0;
+    for (const NodeId peer : peers) {
+      send_keys(peer, 1, 8);
+      receive_keys(peer);
+      wait_for(1ms);
+      acknowledge_keys(peer);
+    }
+    send_keys(peers[0], 60);
+    for (int round = 0; round < 30; ++round) {
+      get_flow_control().poll();
+      count = receive_keys(peers[0]);
+      send_keys(peers[0], count);
+      pass_time();
+      acknowledge_keys(peers[0], header);
+    }
+    return count;
   }
 
   /// Keeps a backlog for all peers behind a link that needs `time_per_message`, for 30 round trips. Returns
@@ -55,7 +94,7 @@ class BulkTraffic : public RecordingMember {
         send_keys(peer, peer_count);
         count += peer_count;
       }
-      advance_time(latency + (time_per_message * static_cast<int>(count)));
+      wait_for(latency + (time_per_message * static_cast<int>(count)));
       std::ranges::for_each(peers, [this](NodeId peer) { acknowledge_keys(peer); });
       get_flow_control().poll();
     }
@@ -133,53 +172,123 @@ TEST_F(BulkTraffic, SilentPeerDelaysOnlyItsOwnMessages) {
   EXPECT_EQ(receive_keys(peers[1]), 1U);
 }
 
-TEST_F(BulkTraffic, KeysForAHotSpotArePaced) {
+TEST_F(BulkTraffic, DelayOfTheOwnThreadDoesNotShrinkTheWindow) {
+  EXPECT_GE(run_delayed_round_trips([this] { advance_time(200ms); }, {}), 60U);
+}
+
+TEST_F(BulkTraffic, DelayOfThePeersThreadDoesNotShrinkTheWindow) {
+  EXPECT_GE(run_delayed_round_trips([this] { wait_for(55ms); },
+                                    {.flow_hold_us = 10'000, .flow_read_delay_us = 40'000}),
+            60U);
+}
+
+TEST_F(BulkTraffic, DelayInTheNetworkShrinksTheWindow) {
+  EXPECT_LE(run_delayed_round_trips([this] { wait_for(55ms); }, {}), 2U);
+}
+
+TEST_F(BulkTraffic, HotSpotGetsOneBurstForEachAcknowledgement) {
+  add_members(500);
   for (const Duration round_trip : {1ms, 400ms}) {
     send_keys(peers[0], 1, 8);
     receive_keys(peers[0]);
-    advance_time(round_trip);
+    wait_for(round_trip);
     acknowledge_keys(peers[0]);
   }
-  send_keys(peers[0], 1, 8);
-  send_keys(peers[1], 1, 8);
-  EXPECT_EQ(receive_keys(peers[0]), 0U);
-  EXPECT_EQ(receive_keys(peers[1]), 1U);
-  poll_after(200ms);
+  send_keys(peers[0], 20);
+  for (int round = 0; round < 10; ++round) {
+    get_flow_control().poll();
+    ASSERT_EQ(receive_keys(peers[0]), 1U);
+    wait_for(1s);
+    ASSERT_EQ(receive_keys(peers[0]), 0U);
+    acknowledge_keys(peers[0]);
+  }
+  get_flow_control().poll();
   EXPECT_EQ(receive_keys(peers[0]), 1U);
+  wait_for(1ms);
+  acknowledge_keys(peers[0]);
+  get_flow_control().poll();
+  EXPECT_GT(receive_keys(peers[0]), 1U);
 }
 
-TEST_F(BulkTraffic, BurstsOfOneStallRaiseThePacingIntervalOnce) {
-  change_view([](View& view) {
-    for (std::uint32_t number = 5; number <= 500; ++number) {
-      view.members.push_back({.id = NodeId{number}});
-    }
-  });
-  constexpr std::uint64_t burst_count = 8;
-  const auto acknowledge_burst = [this](std::uint64_t sequence) {
-    get_flow_control().on_header({}, {.sender = peers[0], .flow_acknowledgement = sequence});
-  };
-  for (std::uint64_t sequence = 1; sequence <= 1 + burst_count; ++sequence) {
+TEST_F(BulkTraffic, SmallBurstsOfALargeJobShareOneBudget) {
+  constexpr std::uint32_t member_count = 200;
+  add_members(member_count);
+  for (int round = 0; round < 60; ++round) {
     send_keys(peers[0], 1, 8);
-    ASSERT_EQ(receive_keys(peers[0]), 1U);
-    advance_time(1ms);
-    acknowledge_burst(1);
+    wait_for(4ms);
+    receive_keys(peers[0]);
+    acknowledge_keys(peers[0]);
   }
-  advance_time(1s);
-  for (std::uint64_t sequence = 2; sequence <= 1 + burst_count; ++sequence) {
-    acknowledge_burst(sequence);
+  wait_for(1s);
+  const auto count_reached_peers = [this] {
+    std::size_t count = 0;
+    for (std::uint32_t number = 5; number <= member_count; ++number) {
+      count += receive_keys(NodeId{number}) > 0 ? 1 : 0;
+    }
+    return count;
+  };
+  for (std::uint32_t number = 5; number <= member_count; ++number) {
+    send_keys(NodeId{number}, 1, 8);
   }
-  send_keys(peers[0], 1, 8);
-  EXPECT_EQ(receive_keys(peers[0]), 0U);
-  poll_after(400ms);
+  EXPECT_EQ(count_reached_peers(), 32U);
+  // A full packet needs no turn, a log entry gets one of the next three, and a control message takes along
+  // what waits for its peer.
+  send_keys(peers[0], 1);
   EXPECT_EQ(receive_keys(peers[0]), 1U);
+  acknowledge_keys(peers[0]);
+  send_keys(peers[1], 1, 8);
+  get_messenger().send(peers[1], AppendReply{});
+  EXPECT_EQ(receive_keys(peers[1]), 1U);
+  get_messenger().send(peers[2], Append{});
+  wait_for(3ms);
+  EXPECT_EQ(take_messages<Append>(peers[2]).size(), 1U);
+  wait_for(48ms);
+  EXPECT_NEAR(count_reached_peers(), 60, 10);
+}
+
+TEST_F(BulkTraffic, LazyAcknowledgementWaitsForTheTrafficOfTheOtherDirection) {
+  add_members(500);
+  for (const NodeId peer : {peers[0], peers[1]}) {
+    get_flow_control().on_header({},
+                                 {.sender = peer, .flow_sequence = 1, .allows_lazy_acknowledgement = true});
+  }
+  wait_for(25ms);
+  get_messenger().send(peers[0], RelayBundle{});
+  wait_for(25ms);
+  EXPECT_TRUE(take_messages<FlowAcknowledgement>(peers[0]).empty());
+  EXPECT_EQ(take_messages<FlowAcknowledgement>(peers[1]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, LargeMessageOfAnyLayerWaitsForTheWindow) {
+  send_keys(peers[0], 10);
+  get_messenger().send(peers[1], SyncReply{.entries = {{.bytes = SharedBytes(Bytes(16 << 10U, '\0'))}}});
+  get_messenger().send(peers[2], SyncReply{});
+  EXPECT_TRUE(take_messages<SyncReply>(peers[1]).empty());
+  EXPECT_EQ(take_messages<SyncReply>(peers[2]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, LargeValueIsRepeatedOnlyAfterItsAcknowledgement) {
+  const ObjectRequest request{.operations = SharedBytes(Bytes(std::size_t{4} << 20U, '\0'))};
+  get_messenger().send(peers[0], request);
+  get_messenger().send(peers[0], request);
+  get_flow_control().on_header({}, {.sender = peers[0], .flow_acknowledgement = 1});
+  get_flow_control().poll();
+  EXPECT_EQ(take_messages<ObjectRequest>(peers[0]).size(), 1U);
+  get_messenger().send(peers[0], request);
+  EXPECT_EQ(take_messages<ObjectRequest>(peers[0]).size(), 1U);
+}
+
+TEST_F(BulkTraffic, QueueOfASilentPeerIsBounded) {
+  const Append append{.entries = {{.bytes = SharedBytes(Bytes(std::size_t{16} << 20U, '\0'))}}};
+  std::uint64_t last_sequence = 0;
+  for (int count = 0; count < 40; ++count) {
+    last_sequence = get_messenger().reply({.id = peers[0], .address = Address()}, append);
+  }
+  EXPECT_LE(last_sequence, 18U);
 }
 
 TEST_F(BulkTraffic, LatePeerGetsOneProbeWithBackoffForAllItsStreams) {
-  change_view([](View& view) {
-    for (std::uint32_t number = 5; number <= 64; ++number) {
-      view.members.push_back({.id = NodeId{number}});
-    }
-  });
+  add_members(64);
   SendWindow stream;
   stream.record_send(get_context(), 1);
   send_keys(peers[0], 1);
