@@ -14,7 +14,7 @@ The options were reasoned, and only the last was built.
 | Record the call at a fixed shard, in parallel | A crash can lose that record and keep the update. The wrong call also takes effect before the error. |
 | **Agree on each call at a fixed shard, and then send it** | Chosen (R223). The agreements are pipelined and complete in order. |
 
-Each blocking call of set-up code takes one more round trip, and one shard holds a record of about 50 bytes for each call until the phase ends.
+Each blocking update of set-up code takes one more round trip. A `read` has no effect, so it is sent beside its agreement ([round-latency.md](round-latency.md#on-300-machines)). One shard holds a record of about 50 bytes for each call until the phase ends.
 
 The first version also agreed on each `get_or_insert`, which doubled the CPU time of filling a table: 11.0 s against 5.5 s for a million entries. An insertion may repeat, so it now needs no agreement.
 The others are numbered among themselves and include their step's number, so an added or omitted insertion is found at the next of them.

@@ -35,7 +35,7 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
       phase_values_(phase_values),
       application_(application),
       wave_(context, messenger, *this),
-      idle_reporter_(context, messenger, detector),
+      idle_reporter_(context, messenger, detector, replication),
       collector_(context, messenger, detector, replication, values, application),
       final_incumbent_(context, replication, objects, application.find_progress_reporter()) {}
 

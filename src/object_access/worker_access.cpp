@@ -24,6 +24,48 @@ bool stores_bound(const Call& call) {
          call.opcode == Opcode::update_max;
 }
 
+/// Returns the error of the call whose hash `agreement` has proposed, and its detail, or `ok`.
+OperationResult check_agreement(const Call& agreement, std::uint64_t call_hash) {
+  if (agreement.status != CallStatus::ok) {
+    return {agreement.status, agreement.result};
+  }
+  return {decode<std::uint64_t>(agreement.result) == call_hash ? CallStatus::ok
+                                                               : CallStatus::nondeterministic_set_up};
+}
+
+/// Returns a copy of `read` to submit beside `agreement`. The later of the two completes `read`.
+CallPointer make_concurrent_read(const CallPointer& read, Call& agreement, std::uint64_t call_hash) {
+  struct Outcome {
+    std::atomic<int> pending_count = 2;
+    CallStatus read_status = CallStatus::ok;
+    CallStatus agreement_status = CallStatus::ok;
+    Bytes value, error_detail;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const auto complete_part = [read, outcome] {
+    if (--outcome->pending_count == 0) {
+      outcome->agreement_status == CallStatus::ok
+          ? complete_call(*read, outcome->read_status, outcome->value)
+          : complete_call(*read, outcome->agreement_status, outcome->error_detail);
+    }
+  };
+  agreement.on_done = [=](const Call& agreed) {
+    const OperationResult result = check_agreement(agreed, call_hash);
+    outcome->agreement_status = result.status;
+    outcome->error_detail = result.bytes;
+    complete_part();
+  };
+  CallPointer copy = make_call(read->key, read->type, read->opcode, read->argument);
+  copy->is_guarded_read = read->is_guarded_read;
+  copy->set_up_step = read->set_up_step;
+  copy->on_done = [=](Call& completed) {
+    outcome->read_status = completed.status;
+    outcome->value = std::move(completed.result);
+    complete_part();
+  };
+  return copy;
+}
+
 }  // namespace
 
 bool enable_constant_collection() noexcept {
@@ -192,6 +234,7 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
 // R223: only the shard of a call has its record, so all executions first agree on each call at one shard.
 // Those agreements complete in order. Constants need none, since their content names them. An insertion may
 // repeat, so it needs none either, but repeats the latest one to stay behind a call that is still waiting.
+// A read has no effect, so only its result waits for the agreement.
 void WorkerAccess::submit_set_up_call(const CallPointer& call) {
   const Operation operation = make_operation(*call);
   const std::uint64_t sequence = get_step_sequence(operation);
@@ -199,7 +242,8 @@ void WorkerAccess::submit_set_up_call(const CallPointer& call) {
   call->set_up_step = step.pack_numbers();
   const bool is_insertion = operation.opcode == Opcode::get_or_insert;
   const std::shared_ptr<const Call> previous_call = agreement_.call.lock();
-  if (sequence != 0 || (is_insertion && (!previous_call || previous_call->is_done != 0))) {
+  const bool has_waiting_call = previous_call && previous_call->is_done == 0;
+  if (sequence != 0 || (is_insertion && !has_waiting_call)) {
     return gateway_->submit_call(generation_, call);
   }
   if (!is_insertion) {
@@ -211,15 +255,15 @@ void WorkerAccess::submit_set_up_call(const CallPointer& call) {
   const CallPointer agreement = make_call({.address = make_address("steps", constant_registry_type)},
                                           constant_registry_type, Opcode::agree_on_value, encode(call_hash));
   agreement->set_up_step = call_agreement_step_base + agreement_.number;
-  agreement->on_done = [gateway = gateway_, generation = generation_, call, call_hash](const Call& agreed) {
-    if (agreed.status != CallStatus::ok) {
-      complete_call(*call, agreed.status, agreed.result);
-    } else if (decode<std::uint64_t>(agreed.result) != call_hash) {
-      complete_call(*call, CallStatus::nondeterministic_set_up);
-    } else {
-      gateway->submit_call(generation, call);
-    }
-  };
+  if (call->opcode == Opcode::read && !has_waiting_call) {
+    gateway_->submit_call(generation_, make_concurrent_read(call, *agreement, call_hash));
+  } else {
+    agreement->on_done = [gateway = gateway_, generation = generation_, call, call_hash](const Call& agreed) {
+      const OperationResult result = check_agreement(agreed, call_hash);
+      result.status == CallStatus::ok ? gateway->submit_call(generation, call)
+                                      : complete_call(*call, result.status, result.bytes);
+    };
+  }
   gateway_->submit_call(generation_, agreement);
 }
 

@@ -76,6 +76,25 @@ TEST_P(ShortRounds, R290OneWaveConfirmsTheReportsOfIdleNodes) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(ShortRounds, ReportsOfIdleNodesAreMergedOnTheirWayToTheRoot) {
+  constexpr std::uint32_t large_node_count = 48;
+  constexpr std::uint64_t phase_count = 5;
+  get_settings().workload = {.phase_task_counts = std::vector<std::uint64_t>(
+                                 24, 100 * large_node_count * ProcessSpec().worker_count),
+                             .task_duration = 1ms};
+  start_nodes(large_node_count);
+  wait_for_phases(2);
+  const auto report_count = std::make_shared<std::uint64_t>();
+  get_cluster().get_network().add_interceptor(
+      [report_count, root = get_tree_root(get_view())](const Packet& packet) {
+        *report_count +=
+            packet.get_type() == MessageType::idle_report && read_header(packet).recipient == root ? 1 : 0;
+      });
+  wait_for_phases(phase_count);
+  EXPECT_LT(*report_count, phase_count * large_node_count / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(ShortRounds, R290PhasesEndAlthoughAllReportsAreLost) {
   start_short_phases();
   get_cluster().get_network().add_interceptor(

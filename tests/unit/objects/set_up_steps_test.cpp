@@ -67,6 +67,38 @@ TEST(SetUpSteps, RecordsAreFreedInALaterPhase) {
   EXPECT_EQ(run_step(store, 2, "x", Opcode::write, "late").status, CallStatus::cancelled);
 }
 
+TEST(SetUpSteps, ReadIsSentBesideItsAgreementAndReturnsAfterBoth) {
+  for (const bool is_agreed : {true, false}) {
+    const auto gateway = std::make_shared<ObjectGateway>([] {});
+    gateway->begin_generation(0);
+    WorkerAccess access(gateway);
+    access.begin_phase({});
+    const CallPointer read = make_call({.address = make_address("x")}, bytes_type, Opcode::read, {});
+    access.start_call(read, true);
+    const std::vector<CallPointer> calls = gateway->take_calls();
+    ASSERT_EQ(calls.size(), 2U);
+    complete_call(*calls[0], CallStatus::ok, "value");
+    EXPECT_EQ(read->is_done, 0U);
+    complete_call(*calls[1], CallStatus::ok, is_agreed ? calls[1]->argument : encode(std::uint64_t{0}));
+    ASSERT_EQ(read->is_done, 1U);
+    EXPECT_EQ(read->status, is_agreed ? CallStatus::ok : CallStatus::nondeterministic_set_up);
+    EXPECT_EQ(read->result, is_agreed ? "value" : "");
+  }
+}
+
+TEST(SetUpSteps, ReadDoesNotOvertakeAnUpdateThatAwaitsItsAgreement) {
+  const auto gateway = std::make_shared<ObjectGateway>([] {});
+  gateway->begin_generation(0);
+  WorkerAccess access(gateway);
+  access.begin_phase({});
+  for (const Opcode opcode : {Opcode::write, Opcode::read}) {
+    access.start_call(make_call({.address = make_address("x")}, bytes_type, opcode, {}), true);
+  }
+  for (const CallPointer& call : gateway->take_calls()) {
+    EXPECT_EQ(call->opcode, Opcode::agree_on_value);
+  }
+}
+
 using Counter = GlobalRef<Register<std::int64_t>>;
 using TextConstant = GlobalRef<Constant<std::string>>;
 
