@@ -24,4 +24,4 @@ The scale is the greatest magnitude of the solutions and pruned bounds. From 1 o
 ## Cost and limits
 
 A floating-point search has one more predictable branch for each pruned state. A search in joules is right, but its window prunes nothing until `--objective-tolerance` is set, as before.
-Values with very few bits, such as 2^-50 and 2^-51, still count as residues. `--objective-limit` with a target or a gap can stop at a solution that the filter then drops.
+Values with very few bits, such as 2^-50 and 2^-51, still count as residues.

@@ -9,6 +9,6 @@
 **Fix.** The mark of a record stays, with a proposer that is always rolled back, until a task confirms the value. A `read` of such a value is no
 error, as before: failing it would fail jobs without any fault, and undoing the value would take back reads.
 
-**Cost.** A later round may have to find that value again. Pruning by `read` after `finish` is still not guarded.
+**Cost.** A later round may have to find that value again. Pruning by `read` after `finish` is still not guarded: `ShardLogTest.ReadAfterFinishOmitsTheValueOfAnAbandonedTask` is its expected failure.
 
 **Test.** `ShardLogTest.ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirmsIt`.

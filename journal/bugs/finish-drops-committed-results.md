@@ -18,6 +18,7 @@ The simulator's workers make such chunks, and its checker requires the result to
 
 A new kind of chunk, with 9 more bytes. Release 0.4.0 refuses it with a `DecodeError`. The old kind is still loaded, but has no size: if a job that 0.4.0 saved
 finishes its round before a worker has taken such a chunk and published, that result is still dropped.
+Its position is known only after the user's `decode` has read the bag, and a shard runs no such code: in a search with worker processes, the node must not. `ResultOfAChunkOfRelease04IsKeptByFinish` is the expected failure.
 
 ## Test
 

@@ -12,7 +12,8 @@ Any name `run-NUMBER` counted as proof of a job, and only nine bytes of `instanc
 
 A run's directory counts only if it holds a file of a run, or no visible file. The first line of `instances.jsonl` must continue with the member `state`.
 
-The first attempt did not count a directory with only temporary files, and refused a real job in the succession simulator (`--seed-members --seed 89`). So a user's empty `run-1` still skips the check.
+The first attempt did not count a directory with only temporary files, and refused a real job in the succession simulator (`--seed-members --seed 89`). The second therefore let a user's empty `run-1` skip the check.
+Now no run's directory excuses a `job.json` that is well-formed JSON without the members of a job, since neither a torn write nor a flipped bit produces that.
 
 ## Cost
 

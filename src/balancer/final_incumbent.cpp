@@ -30,8 +30,7 @@ std::optional<SharedBytes> FinalIncumbent::poll_home_record() {
     if (!record) {
       const auto state = std::make_shared<Bytes>();
       machine.read_store(0, [state](const ObjectStore& store) {
-        if (const std::optional<StoredObject> object = store.find_incumbent();
-            object && object->state.size() <= piece_bytes) {
+        if (const std::optional<StoredObject> object = store.find_incumbent()) {
           *state = object->state;
         }
       });
@@ -45,12 +44,6 @@ std::optional<SharedBytes> FinalIncumbent::poll_home_record() {
     }
   }
   return is_complete ? std::optional(home_record) : std::nullopt;
-}
-
-SharedBytes FinalIncumbent::select_record(const SharedBytes& home_record) const {
-  return !home_record.empty() || !accepts_proposals()
-             ? home_record
-             : SharedBytes(objects_.get_gateway().find_record(make_address("incumbent")));
 }
 
 std::optional<SharedBytes> FinalIncumbent::poll_result_part(const SharedBytes& record) {

@@ -21,11 +21,8 @@ class FinalIncumbent {
   /// Call it for each wave and view.
   void resume_proposals();
 
-  /// Holds further proposals. The value is empty unless this node is the home, and the record fits a wave.
+  /// Holds further proposals. The value is empty unless this node is the home.
   std::optional<SharedBytes> poll_home_record();
-
-  /// Returns `home_record`, or else this node's copy of the record.
-  [[nodiscard]] SharedBytes select_record(const SharedBytes& home_record) const;
 
   /// Converts `record` into a partial result. Rethrows an exception of the user's code.
   std::optional<SharedBytes> poll_result_part(const SharedBytes& record);

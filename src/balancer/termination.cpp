@@ -238,7 +238,7 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
 
 std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summary& summary) {
   const PhaseDescriptor& phase = context_.get_view().phase;
-  const SharedBytes incumbent = final_incumbent_.select_record(summary.incumbent);
+  const SharedBytes& incumbent = summary.incumbent;
   if (!outcome_ || outcome_phase_index_ != phase.index || outcome_incumbent_ != incumbent) {
     const std::optional<SharedBytes> incumbent_part = final_incumbent_.poll_result_part(incumbent);
     if (!incumbent_part) {

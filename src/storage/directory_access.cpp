@@ -76,7 +76,9 @@ bool is_run_directory(const std::filesystem::path& path) {
 /// `names` are the entries of `path`.
 bool has_job(const std::filesystem::path& path, const std::vector<std::string>& names) {
   return std::ranges::any_of(names, is_problem_name) ||
-         std::ranges::any_of(names, [&](const std::string& name) { return is_run_directory(path / name); });
+         (std::ranges::any_of(names,
+                              [&](const std::string& name) { return is_run_directory(path / name); }) &&
+          !is_foreign_description(read_file_if_present(path / "job.json").value_or("")));
 }
 
 /// Returns the first bytes of a JSON file, without the digits of its first value.

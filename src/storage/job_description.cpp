@@ -59,6 +59,11 @@ std::string format_job_description(const JobDescription& description) {
   return dump_json(json) + '\n';
 }
 
+bool is_foreign_description(const std::string& text) {
+  const Json json = Json::parse(text, nullptr, false, true);
+  return !json.is_discarded() && !json.contains("start_unix_time_ns") && !json.contains("snapshots");
+}
+
 std::optional<JobDescription> parse_job_description(const std::string& text) {
   try {
     const Json json = Json::parse(text);

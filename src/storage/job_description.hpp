@@ -51,4 +51,7 @@ std::string format_job_description(const JobDescription& description);
 /// Returns nothing if `text` is damaged.
 std::optional<JobDescription> parse_job_description(const std::string& text);
 
+/// Whether `text` is well-formed JSON of another program, which no damage of a job.json produces.
+bool is_foreign_description(const std::string& text);
+
 }  // namespace lifeline::detail

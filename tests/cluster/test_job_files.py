@@ -507,6 +507,8 @@ def test_short_token_is_refused(cluster, command):
     [
         {"job.json": '{"solver": "mine"}\n', "run-1/notes.txt": "notes\n"},
         {"job.json": '{"solver": "mine"}\n', "run-1": "notes\n"},
+        {"job.json": '{"solver": "mine"}\n', "run-1/.gitkeep": ""},
+        {"job.json": '{"solver": "mine", "run": 1}\n', "run-1/log-1": "notes\n"},
         {"instances.jsonl": '{"index":0,"size":8}\n'},
     ],
 )

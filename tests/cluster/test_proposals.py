@@ -86,6 +86,15 @@ def test_proposal_during_the_last_call_is_in_the_result(cluster, monkeypatch, op
     assert [solution["value"] for solution in result.get("solutions", [])] == ([4, 7] if options else [])
 
 
+def test_large_proposal_during_the_last_call_is_in_the_result(cluster, monkeypatch):
+    gate_path = start_gated_job(cluster, monkeypatch, "LAST_CALL_GATE")
+    wait_for_incumbent(cluster, 3)
+    witness = {"index": 6, "padding": "x" * 12_000_000}
+    propose_text(cluster, json.dumps(witness)).assert_exit_code(0)
+    gate_path.touch()
+    assert cluster.wait_for_result()["result"] == {"optimum": 4, "witness": witness}
+
+
 def test_proposal_that_is_too_late_for_the_result_is_not_acknowledged(cluster, monkeypatch):
     gate_path = start_gated_job(cluster, monkeypatch, "REPORT_GATE")
     (path := cluster.directory / "witness.json").write_text(format_witness(6))

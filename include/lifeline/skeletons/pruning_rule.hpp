@@ -3,6 +3,7 @@
 
 #include "lifeline/skeletons/objective.hpp"
 #include "lifeline/skeletons/options.hpp"
+#include "lifeline/skeletons/rounding.hpp"
 
 namespace lifeline::detail {
 
@@ -30,6 +31,9 @@ struct PruningRule {
 
  private:
   [[nodiscard]] std::optional<Value> get_threshold_after(Value best_value) const {
+    if ((options.target || options.has_gap()) && may_miss_limit(best_value)) {
+      return Values::get_next_better(best_value);
+    }
     if (options.target) {
       return std::nullopt;
     }
@@ -40,6 +44,17 @@ struct PruningRule {
       return Values::get_window_end(add_tolerance(best_value), options.window.value_or(0));
     }
     return Values::get_next_better(options.has_gap() ? get_gap_end(best_value) : best_value);
+  }
+
+  /// Whether the report can reject `value`, which then must not end the search. The scale of the report's
+  /// RoundingModel is not known yet, and 0 gives the least tolerance.
+  [[nodiscard]] bool may_miss_limit(Value value) const {
+    if (!options.objective_limit) {
+      return false;
+    }
+    const Value error =
+        RoundingModel<Value>{options.tolerance}.estimate_error(value, *options.objective_limit);
+    return Values::is_better(Values::get_window_end(*options.objective_limit, error), value);
   }
 
   [[nodiscard]] Value add_tolerance(Value value) const {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../known_issue.hpp"
 #include "lifeline/global_ref.hpp"
 #include "object_store/journal_replay.hpp"
 #include "object_store/object_state.hpp"
@@ -248,6 +249,24 @@ TEST_F(ShardLogTest, ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirm
     best.update(job_, value);
     expect_bound(value);
   }
+}
+
+TEST_F(ShardLogTest, ReadAfterFinishOmitsTheValueOfAnAbandonedTask) {
+  using Best = MaximumRecord<std::int64_t>;
+  GlobalRef<Best>("best").update(job_, 10);
+  const auto execute = [&](Opcode opcode, BytesView argument) {
+    return Bytes(
+        shard_.state->get_store()
+            .execute_operation(
+                {{.key = {.address = make_address("best")}, .type = get_type_id<Best>(), .opcode = opcode},
+                 argument})
+            .bytes);
+  };
+  execute(Opcode::provisional_update,
+          encode(ProvisionalUpdate{{.run_number = 1}, Opcode::combine, encode(Best{100})}));
+  shard_.state->execute_request({.kind = Kind::erase_marks});
+  expect_known_issue(execute(Opcode::read, {}) == encode(Best{100}),
+                     "a later round reads a value that is in no result");
 }
 
 TEST_F(ShardLogTest, ReplayHasTheAddsOfClientsAndNotThoseOfTasks) {

@@ -88,6 +88,20 @@ TEST(ResultLists, WindowAndLimitDoNotDependOnTheUnit) {
   }
 }
 
+TEST(ResultLists, SolutionBeyondTheLimitMeetsNoTargetOrGap) {
+  for (const double unit : {1.0, 1.602e-19}) {
+    SCOPED_TRACE(unit);
+    const Leaves space{.values = {-5 * unit, -6 * unit, -5.2 * unit}, .bound = -7 * unit};
+    const double limit = -5.5 * unit;
+    for (const Search::Options& options : {Search::Options{.target = -4 * unit, .objective_limit = limit},
+                                           Search::Options{.gap = 0.5, .objective_limit = limit}}) {
+      const Search search(space, options);
+      EXPECT_THAT(detail::format_json(search.report(run_in_order(search).result)),
+                  HasSubstr(R"("witness":1)"));
+    }
+  }
+}
+
 TEST(ResultLists, WindowKeepsTheResiduesOfACancellation) {
   const double residue = 0.1 + 0.2 - 0.3;
   EXPECT_THAT(list_witnesses({.values = {0, residue, -2 * residue}}, {.window = 0}), ElementsAre(2, 0, 1));

@@ -7,6 +7,7 @@
 
 #include "../known_issue.hpp"
 #include "lifeline/detail/codec.hpp"
+#include "lifeline/detail/key_record.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -265,6 +266,12 @@ TEST(ChunkPool, CombinedResultAppliesOnlyBeforeTheNextCollection) {
   EXPECT_THAT(pool.collect_progress().result_deltas, ElementsAre("1+2"));
   publish_result("3", "1+2+3");
   EXPECT_THAT(pool.collect_progress().result_deltas, ElementsAre("3"));
+}
+
+TEST(ChunkResults, ResultOfAChunkOfRelease04IsKeptByFinish) {
+  const Bytes chunk = encode(ChunkKind::bag_and_result, std::vector{1, 2}, std::int64_t{7});
+  BytesView bytes = chunk;
+  expect_known_issue(take_chunk_result(bytes).empty(), "a shard cannot find the result behind the bag");
 }
 
 }  // namespace
