@@ -6,7 +6,7 @@ PYTHON ?= /usr/bin/python3
 INSTALL_PACKAGES ?= yes
 
 # Each cluster test starts several nodes with several workers each.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
 PYTHON_TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The outage tests mostly wait for timeouts, and their tasks sleep.
 OUTAGE_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 2 )))
