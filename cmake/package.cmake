@@ -11,6 +11,11 @@ target_link_options(lifeline_library INTERFACE
 # src/launcher/static_initializers.cpp explains these.
 target_link_options(lifeline_library INTERFACE
                     "LINKER:--wrap=__cxa_guard_acquire,--wrap=__cxa_guard_release,--wrap=__cxa_guard_abort")
+# src/launcher/library_generators.cpp explains these. An archive after the library may be their only caller.
+target_link_options(lifeline_library INTERFACE "LINKER:-u,__wrap_rand")
+foreach(function rand random drand48 lrand48 mrand48 srand srandom srand48 seed48)
+  target_link_options(lifeline_library INTERFACE "LINKER:--wrap=${function}")
+endforeach()
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

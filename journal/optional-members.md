@@ -17,6 +17,9 @@ were a private `validate` and a result's `report` that was not `const`. The valu
 The last is used, and the first and third together where it cannot be. A lambda declares the second base class in place, so that one line states a member's
 name, declaration and condition. Refusing `final` classes would close the remaining gap, a private member of one, but would break correct programs.
 
+A later attempt tried eight more expressions with GCC 12 and Clang 19, among them `object.name::member`, `object.~name()` and `object.operator name()` beside a type of that name. None told a `final` class with a private function
+from one without. An access error and an unknown name are the same substitution failure, those lookups ignore functions, and an unused inline function leaves no symbol. The gap needs reflection.
+
 ## What the first build showed
 
 - Three of the project's own tests disabled a member on purpose, by `= delete` or a `requires` clause. A lookup cannot tell that from a mistake, so they

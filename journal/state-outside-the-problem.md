@@ -15,16 +15,48 @@ variable, an option that `main` took for itself, the problem's type, the roundin
 | **Hash the static variables before and after the parsers** | Chosen. It reuses the test of `make_search`, with the heap blocks that the variables own. |
 
 That test alone would refuse `static const std::regex pattern(...)` in a parser, which is ordinary and right: a node initializes it at its own first call. Exempting all of a function's static variables would miss a
-singleton that the parser fills after its construction. So the linker wraps `__cxa_guard_acquire` and `__cxa_guard_release`: the check compares before an initializer, and records again after it.
+singleton that the parser fills after its construction. So the linker wraps `__cxa_guard_acquire` and `__cxa_guard_release`: during an initializer, the check exempts the variable of that guard.
 
 A stripped executable has no list of variables. Parsing has no runtime threads beside it, so the check there hashes `.data` and `.bss` whole, less the exported variables, and follows pointers only into blocks that existed before `run_main`.
 
-Stripped shared libraries are exempt, since a parser that reads its input with SQLite changes that library's variables. So `srand` is missed, and so is an initializer that depends on an argument.
-A write of `make_root` is not checked yet: that check would run beside the node's threads, in each round, over tables that `make_search` has filled.
+Stripped shared libraries are exempt, since a parser that reads its input with SQLite changes that library's variables. An initializer that depends on an argument is missed.
 
 It also misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
 
-The first version checked all libraries, and refused a parser that used SQLite or libxml2, and in a stripped program one that started a thread. A tester found both. [Its other finds](bugs/state-that-nodes-still-lack.md) are open.
+The first version checked all libraries, and refused a parser that used SQLite or libxml2, and in a stripped program one that started a thread. A tester found both. [Some of its other finds](bugs/state-that-nodes-still-lack.md) are open.
+
+## Writes of `make_root`
+
+A port keeps its `init()` where the recursion began, so two of three ports filled their tables there.
+
+| Option | Outcome |
+|---|---|
+| Check the call, and refuse a write | Not built. It refuses those ports, and a start time too. It would scan all tables in each round, beside other threads, and not work without symbols. |
+| Other nodes call it only if the first call has written | Not built. A joiner would need that fact before it constructs its search, also from a snapshot, and it needs the same scan. |
+| **Every process calls it once for a round** | Chosen. It needs no detection, so it also covers `srand`, stripped programs and sanitizers. The cost is that a slow `make_root` delays each join. |
+
+The process keeps the root, because a rollback or the progress estimate would otherwise append to a table again. Without rounds, the call ends the construction, so `combine` and the declaration see its writes.
+With rounds, the first bag of a round makes it. A late bag of an earlier round must not, so execution numbers now increase for the whole process.
+
+A `thread_local` variable needs a call on each worker, and a shared one forbids that. So a program that has any is scanned in its first call.
+
+## Generators of the C library
+
+| Option | Outcome |
+|---|---|
+| Refuse `srand` in a parser | Not built. A parser that generates its instance into fields is right. |
+| Send the state with the problem | Not built. It changes the identity of such saved jobs, and with `srand(time(0))` no job could resume by its command. |
+| **Refuse a construction that draws from that state** | Chosen. The linker wraps the calls, so those of shared libraries are missed. |
+
+## `make_search` in a stripped program
+
+The sections can be compared only while the runtime has no threads. A forked child of a node would lack the thread pool and inherit its locks. So the process that parses constructs the search, once for all nodes.
+The few variables of the runtime that user code changes are in a section of their own.
+
+## Derived data under another build
+
+Comparing the whole fingerprint would refuse a build that imports another mathematical function, or moves a function to which the search points. A second field would change the manifest.
+So 32 of its 64 bits omit those. A bug fix may change a table on purpose, which nothing can tell from a changed file, so the user needs an option to say that.
 
 ## The role of a node
 
@@ -53,7 +85,16 @@ The launcher forwards a time limit or an interrupt by a real-time signal. That d
 | Block the signals in all threads, and read them from a descriptor | Child processes inherit the mask, and the threads of `main` do not have it. |
 | **Replace `sigaction` and `signal`, so that user code cannot take these signals** | Chosen. A library's handler still gets what the process raises itself, as a watchdog thread does. |
 
-An extension module cannot replace the C library's functions, so a solver in a Python worker can still catch a SIGTERM that is sent to every process of a job.
+An extension module cannot replace the C library's functions, and Clang's sanitizers define them first.
+
+| Option for a Python worker | Outcome |
+|---|---|
+| Discard its output if its parent has seen a signal and it has not | Not built. The solver can return before the parent's handler runs. |
+| Preload the module | Not built. It would have to export its symbols to all other modules. |
+| **Overwrite the imports of the loaded objects** | Chosen. The import of `dlopen` is overwritten too, since a task may load its solver. |
+
+For the sanitizers, `--wrap` would miss shared libraries, and a strong `signal` would collide with a program's array of that name. So the library sets the two pointers through which the interceptors call the C library.
+Clang 14 and 19 have them.
 
 ## Flags, enums and function pointers in derived data
 
@@ -63,4 +104,5 @@ They were exempt, so that `make_search` could select code for the processor. A f
 
 A file or a variable of the environment that `main` copies into a global variable is still not compared between machines. Hashing the static variables at `run_main` would show it, but would equally refuse a global start time
 or a seeded generator, and pointers differ between processes. Wrapping `fopen` and `getenv` [refused equal nodes](declared-derived-data.md).
+No rule can separate the two cases: `level = atoi(getenv("X"))` is the same code for a weight and for a log level, and tasks read both. A declaration that lists the variable has it compared.
 `test_node_whose_main_reads_another_value_is_refused` is an expected failure.

@@ -15,7 +15,8 @@ struct Problem {
 
   void declare_arguments(lifeline::Arguments& arguments);
   void validate();
-  [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
+  /// No static variable depends on the problem.
+  [[nodiscard]] static auto get_derived_data() { return std::tie(lifeline::ignore_task_writes); }
   [[nodiscard]] std::variant<Search, ComponentSearch> make_search() const;
 
   /// Omits the method that validate() has chosen, which differs between releases.

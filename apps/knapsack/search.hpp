@@ -85,7 +85,8 @@ struct Problem {
   lifeline::BranchAndBoundOptions<Space::Value> options;
 
   void declare_arguments(lifeline::Arguments& arguments);
-  [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
+  /// No static variable depends on the problem.
+  [[nodiscard]] static auto get_derived_data() { return std::tie(lifeline::ignore_task_writes); }
   [[nodiscard]] Search make_search() const { return Search(Space(instance, options.has_list()), options); }
 };
 

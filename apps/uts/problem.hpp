@@ -16,7 +16,8 @@ struct Problem {
   Kernel widest_kernel = Kernel::avx512;
 
   void declare_arguments(lifeline::Arguments& arguments);
-  [[nodiscard]] static auto get_derived_data() { return std::tie(); }  // It sets no static variable.
+  /// No static variable depends on the problem.
+  [[nodiscard]] static auto get_derived_data() { return std::tie(lifeline::ignore_task_writes); }
   [[nodiscard]] std::variant<BatchedSearch, TimedSearch> make_search() const;
 };
 

@@ -31,11 +31,15 @@
 //   own.
 // - `bool stops_at_target() const` returns true if `check` should ignore the result's field `value`.
 //
+// `make_root` or `make_root_bag` runs once for a round in every process, so tasks may read the static
+// variables that it sets. In a search without rounds and set-up code, it runs and fails as the end of
+// `make_search`.
+//
 // These names are reserved: such a member that is private, lacks `const` or has another signature is a
 // compile error. Only in a `final` class is a private one not detected.
 //
 // A node joins only if its *derived data*, which `make_search` computes, equals that of the founder.
-// Snapshots hold that fingerprint for later runs of the same build.
+// Snapshots hold that fingerprint for later runs. Another build compares only the data.
 //
 // - Numbers, standard containers, serializable types, and structs of those with public fields and no base
 //   class are compared without a declaration, and so are pointers into the problem.
@@ -46,10 +50,10 @@
 //   selects code for the processor omits it from its declaration.
 // - Samples of each imported function such as `exp` are compared, unless a declaration includes
 //   lifeline::ignore_math_library. A static executable compares whether the processor has FMA.
-// - Undeclared writes to static variables are found by the symbol table, so a stripped or static executable
-//   always needs a declaration. That test follows pointers into blocks of glibc's `malloc` and the frames of
-//   `main`. It misses a pointer that is encoded or lies over 64 bytes before its block, and is skipped under
-//   a sanitizer.
+// - Undeclared writes to static variables are found by the symbol table. A stripped executable instead runs
+//   `make_search` in the process that parses the arguments, and a static one needs a declaration. That test
+//   follows pointers into blocks of glibc's `malloc` and the frames of `main`. It misses a pointer that is
+//   encoded or lies over 64 bytes before its block, and is skipped under a sanitizer.
 // - `combine`, serializers and the operations of objects may read the declared static variables.
 #pragma once
 

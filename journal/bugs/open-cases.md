@@ -24,7 +24,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | Trigger and symptom | Cause | Test |
 |---|---|---|
 | A job with `--hosts` resumes under a new build. Each machine but the first refuses the build, and `lifeline restart --accept-build` refuses its directory. | Each launcher records the build in its own directory, and `reopen_job` needs a run there. | `test_hosts_job_resumes_with_an_accepted_build_on_every_machine` |
-| A stripped program has a skeleton without `get_derived_data`. It exits 2, until it declares that function. | The check for undeclared writes to static variables needs the symbol table. | `test_stripped_skeleton_without_derived_data_runs` |
 | `lifeline-ising --instances` with `--window` or `--best`, and a disconnected instance of any size. That instance fails with a message about rounds. | With a list, `Problem::validate` separates all components, and `ComponentSearch` has rounds. | `test_small_disconnected_ising_instance_lists_its_ground_states` |
 | A witness is a `std::string` that is not UTF-8. `--initial-solution` refuses the job's own result. | `read_json_text` does not invert the escape that `append_json_string` writes for such a byte. | `test_result_with_a_byte_string_witness_is_an_initial_solution` |
 | `printf %q` writes a file name outside ASCII into an instance file, in the C locale. The job exits 2, because it finds no such file. | `take_word` does not know the quoting `$'...'`. | `test_documented_instance_loop_accepts_a_file_name_outside_ascii` |

@@ -1,13 +1,12 @@
 # State that C++ nodes still lack or keep (open)
 
-Found by a model that ported three recursions with global variables to 90994d78. Release 0.4.0 has each too.
+Found by models that ported recursions with global variables, or read the code. Release 0.4.0 has each too. [The decision](../state-outside-the-problem.md) has the options.
 
-| Trigger | Symptom | Cause | Fix to try | Test |
-|---|---|---|---|---|
-| `make_root` fills a global table, as in two of the three ports | A tour of 290 for 194 on three nodes | Only the worker that loads the root calls it. | Call it once under the check of static variables, before the workers start. | `test_static_variable_that_make_root_sets_reaches_all_nodes` |
-| A parser initializes a function's static variable from an argument | 1 for 4096 | All writes inside an initializer are exempt. | Exempt only the variable that the guard belongs to. Its dependence on an argument stays invisible. | `test_parser_that_writes_inside_a_static_initializer_is_refused` |
-| `srand` in a parser, or `srand` or `fesetround` between the jobs of a sweep | All nodes solve the instance of seed 1, or of the first job. | The state of the C library is neither sent nor compared. | Send the generator's state and the floating-point environment with the problem. | None |
-| `--instances`, and a task's static table beside `std::tie()`, in a `thread_local` variable or in a stripped program | Each instance has the first one's result. | The declaration for `make_search` waives the check of the tasks. | A separate declaration for the tasks. | `test_instances_with_a_declaration_share_no_table` |
-| `--instances`, and a `make_search` that maps its files | 196 of 400 lines are wrong. | Only a system call that reads makes a node compare all instances. | Let the member that stores a line compare that instance's fingerprint. | None |
-| An atomic global best value, and one pause | 100 for 1 | The variable survives the rollback of the task that has set it. | None; it is a [visited mark](visited-mark-in-table.md). | None |
-| A solver's handler under Clang's AddressSanitizer | 49 for 256 after a SIGTERM | The sanitizer's `sigaction` takes precedence over the runtime's. | Wrap the function in the linker. | None |
+| Trigger | Symptom | Why it is open | Test |
+|---|---|---|---|
+| A parser initializes a function's static variable from an argument, and tasks read it | 0 for 16 | Its writes equal those of `static const std::regex` in the same function. Only a node that reaches the initializer could tell, from a value that was sent with the job. That was not built. | `test_parser_that_initializes_a_static_variable_from_an_argument_is_refused` |
+| `main`, `make_root` or a task reads a value that differs between nodes, and no declaration lists it | 32 for 16 | A weight and a log level are the same bytes from the same call. | `test_node_whose_main_reads_another_value_is_refused` |
+| Set-up code sets a static variable that tasks read, or draws from a generator that a parser has seeded | A smaller sum on three nodes | It calls objects, so the other nodes cannot repeat it. A check would refuse set-up code that counts or times its rounds. No fix was tried. | `test_static_variable_that_set_up_code_sets_reaches_all_nodes` |
+| The `make_root` of a space with moves appends to a shared table, or clears and refills it | From reading the code | Each worker must call it, since a state may point into itself. It is a data race, like static scratch memory. | None |
+| In a stripped program, `make_root` sets a `thread_local` variable, or a parser's static initializer sets another variable | From reading the code | Both checks need the variable's name. | None |
+| An atomic global best value, and one pause | 100 for 1 | The variable survives the rollback of the task that has set it, like a [visited mark](visited-mark-in-table.md). | `test_visited_mark_in_a_table_gives_no_wrong_result` |

@@ -44,6 +44,8 @@ CommandAction define_restart_command(CLI::App& command) {
   const auto options = std::make_shared<RestartOptions>();
   command.add_flag("--accept-build", options->accepts_build,
                    "Let a different build of the program resume the job");
+  command.add_flag("--accept-derived-data", options->accepts_derived_data,
+                   "Resume the saved work even if `make_search` now derives other data");
   command.add_flag(
       "--from-root", options->starts_from_root,
       "Discard the saved work; the snapshots stay on the disk, and the partial solution file does not");

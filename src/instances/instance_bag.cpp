@@ -79,7 +79,9 @@ struct Piece {
 class InstanceBag final : public WorkerBag {
  public:
   InstanceBag(std::shared_ptr<const InstanceSet> instances, WorkerService* service)
-      : instances_(std::move(instances)), service_(service) {}
+      : instances_(std::move(instances)), service_(service) {
+    instances_->prepare_thread();
+  }
 
   void load_chunk(BytesView chunk) override {
     check_invariant(is_empty(), "the bag of instances holds one chunk");

@@ -6,6 +6,7 @@
 
 #include "os/system.hpp"
 #include "program/instance_verification.hpp"
+#include "program/search_fingerprint.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -38,15 +39,16 @@ void InstanceSet::verify_samples() const {
   InstanceVerification verification;  // NOLINT(misc-const-correctness): `make_search` begins it.
   std::uint64_t fingerprint = problem_hash_;
   for (const InstanceIndex index : std::set{InstanceIndex{0}, get_count() - 1}) {
-    fingerprint = hash_pair(fingerprint, compute_fingerprint(index, ProblemRole::sample_instance));
+    fingerprint =
+        combine_search_fingerprints(fingerprint, compute_fingerprint(index, ProblemRole::sample_instance));
     verification.verify_variables();
   }
   // An interpreter imports its modules, and gives each instance a search of its own.
   const bool reads_files = !has_one_search_per_process_ && get_count() > 2 && does_make_search_read();
   if (verification.is_required() || reads_files) {
-    fingerprint = hash_pair(fingerprint, verify_other_instances(verification, reads_files));
+    fingerprint = combine_search_fingerprints(fingerprint, verify_other_instances(verification, reads_files));
   }
-  if (!verification.is_waived() && get_count() > 1) {
+  if (!verification.is_waived() && !has_one_search_per_process_ && get_count() > 1) {
     task_write_detector_.emplace();
   }
   const std::scoped_lock lock(mutex_);
@@ -55,10 +57,10 @@ void InstanceSet::verify_samples() const {
 
 // The first construction has made the reads that libraries make once, which differ between machines.
 bool InstanceSet::does_make_search_read() const {
-  const std::uint64_t first_count = count_thread_reads();
-  const std::uint64_t second_count = count_thread_reads();
+  const std::uint64_t first_count = count_file_accesses();
+  const std::uint64_t second_count = count_file_accesses();
   std::ignore = compute_fingerprint(0, ProblemRole::instance);
-  return count_thread_reads() - second_count > second_count - first_count;
+  return count_file_accesses() - second_count > second_count - first_count;
 }
 
 // Later, the writes of `make_search` could not be told from those of running tasks, and only one node would
@@ -80,10 +82,16 @@ std::uint64_t InstanceSet::verify_other_instances(const InstanceVerification& ve
       }
       InstanceVerification::refuse_instances(cause);
     }
-    fingerprint = hash_pair(fingerprint, compute_fingerprint(index, ProblemRole::instance));
+    fingerprint = combine_search_fingerprints(fingerprint, compute_fingerprint(index, ProblemRole::instance));
     verification.verify_variables();
   }
   return fingerprint;
+}
+
+void InstanceSet::prepare_thread() const {
+  if (task_write_detector_) {
+    task_write_detector_->prepare_thread();
+  }
 }
 
 void InstanceSet::verify_task_writes() const {

@@ -7,6 +7,7 @@ lifeline_add_layer(launcher
     job_monitors.cpp
     launcher.cpp
     libc_overrides.cpp
+    library_generators.cpp
     node_command.cpp
     problem_options.cpp
     problem_source.cpp

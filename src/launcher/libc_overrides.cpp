@@ -8,6 +8,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <threads.h>
@@ -23,6 +24,7 @@
 
 #include "os/crash_handler.hpp"
 #include "os/reserved_signals.hpp"
+#include "program/instance_verification.hpp"
 #include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
@@ -37,6 +39,14 @@ extern "C" [[gnu::weak]] decltype(execvpe) __execvpe;
 /// Another name of the C library's sigaction(), for a static executable.
 extern "C" int __sigaction(int signal_number, const struct sigaction* action,
                            struct sigaction* previous_action);
+
+/// Clang links a sanitizer into the executable, whose sigaction() and signal() then call these. Its
+/// ThreadSanitizer also keeps the handlers to itself.
+namespace __interception {  // NOLINT(*-reserved-identifier, cert-dcl*)
+[[gnu::weak]] extern decltype(__sigaction)* real_sigaction;
+[[gnu::weak]] extern sighandler_t (*real_signal)(int, sighandler_t);
+}  // namespace __interception
+extern "C" [[gnu::weak]] void __tsan_init();
 
 extern "C" void lifeline_disable_thread_binding(int argc, char** argv, char** environment);
 
@@ -69,6 +79,15 @@ using ExecFunction = int(const char*, char* const*, char* const*);
 ExecFunction* const library_execve = find_library_function<ExecFunction>("execve");
 ExecFunction* const library_execvpe = find_library_function<ExecFunction>("execvpe");
 auto* const library_sigaction = find_library_function<decltype(__sigaction)>("sigaction");
+auto* const library_mmap = find_library_function<decltype(mmap)>("mmap");
+
+int replace_action(int signal_number, const struct sigaction* action, struct sigaction* previous_action) {
+  if (exchange_reserved_action(signal_number, action, previous_action)) {
+    return 0;
+  }
+  return (library_sigaction != nullptr ? library_sigaction : &__sigaction)(signal_number, action,
+                                                                           previous_action);
+}
 
 sighandler_t replace_signal_handler(int signal_number, sighandler_t handler, int flags) {
   struct sigaction action{};
@@ -112,7 +131,15 @@ void* run_thread(void* start_pointer) {
 
 }  // namespace
 
-void link_libc_overrides() {}
+void link_libc_overrides() {
+  if (&__interception::real_sigaction != nullptr && &__interception::real_signal != nullptr &&
+      &__tsan_init == nullptr) {
+    __interception::real_sigaction = replace_action;
+    __interception::real_signal = [](int signal_number, sighandler_t handler) {
+      return replace_signal_handler(signal_number, handler, SA_RESTART);
+    };
+  }
+}
 
 }  // namespace lifeline::detail
 
@@ -227,11 +254,7 @@ extern "C" {
 
 [[gnu::weak]] int sigaction(int signal_number, const struct sigaction* action,
                             struct sigaction* previous_action) noexcept {
-  if (exchange_reserved_action(signal_number, action, previous_action)) {
-    return 0;
-  }
-  return (library_sigaction != nullptr ? library_sigaction : &__sigaction)(signal_number, action,
-                                                                           previous_action);
+  return replace_action(signal_number, action, previous_action);
 }
 
 [[gnu::weak]] sighandler_t signal(int signal_number, sighandler_t handler) noexcept {
@@ -240,6 +263,26 @@ extern "C" {
 
 [[gnu::weak]] sighandler_t __sysv_signal(int signal_number, sighandler_t handler) noexcept {
   return replace_signal_handler(signal_number, handler, SA_RESETHAND | SA_NODEFER);
+}
+
+/// The kernel counts a thread's reads, but not its mappings. An allocator calls this before any initializer.
+[[gnu::weak, gnu::no_sanitize("address", "thread")]] void* mmap(void* address, std::size_t size,
+                                                                int protection, int flags, int descriptor,
+                                                                off_t offset) noexcept {
+  if ((flags & MAP_ANONYMOUS) == 0) {
+    note_file_mapping();
+  }
+  if (library_mmap != nullptr) {
+    return library_mmap(address, size, protection, flags, descriptor, offset);
+  }
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return reinterpret_cast<void*>(
+      ::syscall(SYS_mmap, address, size, long{protection}, long{flags}, long{descriptor}, offset));
+}
+
+[[gnu::weak]] void* mmap64(void* address, std::size_t size, int protection, int flags, int descriptor,
+                           off64_t offset) noexcept {
+  return ::mmap(address, size, protection, flags, descriptor, offset);
 }
 
 /// SIGKILL has no handler.

@@ -6,6 +6,7 @@
 #include "launcher/instance_parser.hpp"
 #include "os/system.hpp"
 #include "processes/process_program.hpp"
+#include "program/construction_check.hpp"
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
 #include "program/parser_check.hpp"
@@ -139,9 +140,16 @@ void parse_problem_arguments(Program& program, const ArgumentValues& values, Nod
       use_recorded_solution_path(program, settings);
     }
   }
-  if (has_initial_solution(program, values)) {  // Only the search can refuse it, which must precede the job.
-    program.load_problem(*settings.problem);
-    program.construct_search();
+}
+
+void verify_parsed_problem(Program& program, const ArgumentValues& values, const NodeSettings& settings,
+                           bool has_nodes) {
+  // Only the search can refuse an initial solution, which must precede the job.
+  const bool is_required =
+      has_initial_solution(program, values) && !InstanceList::is_encoded_list(settings.problem.value());
+  // The machine of a job check need not be able to run the search.
+  if (is_required || !settings.is_job_check) {
+    verify_construction(program, settings.problem.value(), has_nodes, is_required);
   }
 }
 

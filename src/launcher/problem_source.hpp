@@ -15,6 +15,10 @@ void parse_problem_arguments(Program& program, const ArgumentValues& values, Nod
 void parse_instance_arguments(const Program& program, const std::string& path, const ArgumentValues& values,
                               NodeSettings& settings);
 
+/// Follows either of them, and constructs the search if that may refuse the problem. Throws InputError.
+void verify_parsed_problem(Program& program, const ArgumentValues& values, const NodeSettings& settings,
+                           bool has_nodes);
+
 /// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.
 void read_problem_from_directory(NodeSettings& settings);
 

@@ -13,6 +13,7 @@
 #include "os/console.hpp"
 #include "os/exit_code.hpp"
 #include "os/system.hpp"
+#include "program/construction_check.hpp"
 #include "program/parser_check.hpp"
 
 namespace lifeline::detail {
@@ -73,6 +74,7 @@ std::vector<std::string> begin_main_call(const Program& program, std::vector<std
   if (++calls.count == 1) {
     calls.first_type_name = calls.type_name;
     calls.has_read_input = stdin->_IO_buf_base != nullptr;
+    mark_initial_generators();
   }
   const std::string subcommand = words.size() > 1 ? words[1] : "";
   calls.subcommand = program.get_template_command().empty() ? subcommand : "";

@@ -122,7 +122,7 @@ class ProgramCommands {
 
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
-      parse_problem();
+      parse_problem(false);
       is_cancellable_ = time_limit_ > 0s || has_instances() || program_->find_progress_reporter();
       return report_only_result(run_sequential_search(*node_.problem));
     }
@@ -323,9 +323,10 @@ class ProgramCommands {
 
   [[nodiscard]] bool has_instances() const { return !instances_path_.empty(); }
 
-  void parse_problem() {
+  void parse_problem(bool has_nodes = true) {
     has_instances() ? parse_instance_arguments(*program_, instances_path_, problem_values_, node_)
                     : parse_problem_arguments(*program_, problem_values_, node_);
+    verify_parsed_problem(*program_, problem_values_, node_, has_nodes);
     verify_stored_derived_data(*program_, node_);
   }
 
@@ -468,6 +469,7 @@ class ProgramCommands {
 };
 
 int run_subcommand(const std::shared_ptr<Program>& program, const std::vector<std::string>& given_words) {
+  link_libc_overrides();
   if (is_template_process()) {
     serve_template(*program);
   }
@@ -477,7 +479,6 @@ int run_subcommand(const std::shared_ptr<Program>& program, const std::vector<st
   if (command_name == "node") {
     install_signal_handlers();
   }
-  link_libc_overrides();
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
   ProgramCommands commands(program, given_words.at(0), start_time);
   const auto run_command = [&commands](const CLI::App& command) {

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <unordered_map>
 #include <vector>
+
+#include "wire/runtime_section.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -18,37 +19,57 @@ constexpr std::size_t max_default_name_count = 4096;
 class NameTable {
  public:
   void add_name(std::uint64_t id_high, BytesView name) {
-    std::atomic<std::uint64_t>& recent_id = recent_ids_.at((id_high >> 1U) % recent_ids_.size());
-    const std::uint64_t id = recent_id.load(std::memory_order_relaxed);
+    Bucket& bucket = get_bucket(id_high);
+    const std::uint64_t id = bucket.recent_id.load(std::memory_order_relaxed);
     if (id == 0 || (id != id_high && is_unlimited_.load(std::memory_order_relaxed))) [[unlikely]] {
       const std::scoped_lock lock(mutex_);
-      get_names().try_emplace(id_high, name.substr(0, max_name_size));
-      recent_id.store(id_high, std::memory_order_relaxed);
+      if (find_entry(id_high) == nullptr) {
+        bucket.first_entry =
+            new Entry{id_high, std::string(name.substr(0, max_name_size)), bucket.first_entry};
+      }
+      bucket.recent_id.store(id_high, std::memory_order_relaxed);
     }
   }
 
   std::optional<std::string> find_name(std::uint64_t id_high) {
     const std::scoped_lock lock(mutex_);
-    const auto entry = get_names().find(id_high);
-    return entry == get_names().end() ? std::nullopt : std::optional(entry->second);
+    const Entry* const entry = find_entry(id_high);
+    return entry == nullptr ? std::nullopt : std::optional(entry->name);
   }
 
   void remove_limit() { is_unlimited_ = true; }
 
  private:
-  /// References are also constructed before `main`, and by tasks that outlive it.
-  static std::unordered_map<std::uint64_t, std::string>& get_names() {
-    static auto* const names = new std::unordered_map<std::uint64_t, std::string>();
-    return *names;
+  /// Never freed, since tasks that outlive `main` construct references. Never changed either, since one that
+  /// is allocated before `main` may count as the program's memory (os/initial_memory.hpp).
+  struct Entry {
+    std::uint64_t id_high = 0;
+    std::string name;
+    const Entry* next = nullptr;
+  };
+
+  struct Bucket {
+    std::atomic<std::uint64_t> recent_id = 0;
+    const Entry* first_entry = nullptr;
+  };
+
+  Bucket& get_bucket(std::uint64_t id_high) { return buckets_.at((id_high >> 1U) % buckets_.size()); }
+
+  const Entry* find_entry(std::uint64_t id_high) {
+    const Entry* entry = get_bucket(id_high).first_entry;
+    while (entry != nullptr && entry->id_high != id_high) {
+      entry = entry->next;
+    }
+    return entry;
   }
 
-  std::array<std::atomic<std::uint64_t>, max_default_name_count> recent_ids_{};
+  std::array<Bucket, max_default_name_count> buckets_{};
   std::atomic<bool> is_unlimited_ = false;
   std::mutex mutex_;
 };
 
 // NOLINTBEGIN(*-avoid-non-const-global-variables)
-constinit NameTable name_table;
+LIFELINE_RUNTIME_SECTION constinit NameTable name_table;
 constinit std::atomic<bool> serves_job = false;
 constinit std::mutex sources_mutex;
 /// The names that were made are valid for this range of versions. They change under `sources_mutex`.

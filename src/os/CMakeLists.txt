@@ -13,6 +13,7 @@ lifeline_add_layer(os
     file_system.cpp
     files.cpp
     heap_blocks.cpp
+    import_redirection.cpp
     initial_memory.cpp
     math_fingerprint.cpp
     memory.cpp

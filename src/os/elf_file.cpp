@@ -136,11 +136,11 @@ std::vector<ElfFile::Variable> ElfFile::list_data_sections() const {
   return data_sections;
 }
 
-std::vector<ElfFile::Variable> ElfFile::list_writable_variables() const {
+std::vector<ElfFile::Variable> ElfFile::list_writable_variables(bool only_thread_local) const {
   std::vector<Variable> variables;
   visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
     const bool is_thread_local = ELF64_ST_TYPE(symbol.st_info) == STT_TLS;
-    if ((ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT || is_thread_local) &&
+    if (((ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && !only_thread_local) || is_thread_local) &&
         symbol.st_shndx < sections_.size() && (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
       variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size,
                            ELF64_ST_BIND(symbol.st_info) == STB_LOCAL, is_thread_local});

@@ -50,7 +50,7 @@ class ElfFile {
   [[nodiscard]] bool has_symbol_table() const;
 
   /// In a stripped file, it omits those that are not exported.
-  [[nodiscard]] std::vector<Variable> list_writable_variables() const;
+  [[nodiscard]] std::vector<Variable> list_writable_variables(bool only_thread_local = false) const;
 
   /// Returns `.data` and `.bss`, as if each were one variable without a name.
   [[nodiscard]] std::vector<Variable> list_data_sections() const;

@@ -13,6 +13,7 @@
 
 #include "os/initial_memory.hpp"
 #include "os/program_fingerprint.hpp"
+#include "os/system.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -199,14 +200,43 @@ class StaticVariables::BlockCollector {
 };
 
 std::optional<StaticVariables> StaticVariables::record_values() {
-  return record_objects(false);
+  return record_objects(Scope::named_variables);
 }
 
 std::optional<StaticVariables> StaticVariables::record_values_or_sections() {
-  return record_objects(true);
+  return record_objects(Scope::variables_or_sections);
 }
 
-std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sections) {
+StaticVariables StaticVariables::record_thread_values() {
+  StaticVariables values = list_variables(Scope::thread_locals).value_or(StaticVariables());
+  values.follows_later_blocks_ = false;  // Other threads are running.
+  values.update_values();
+  return values;
+}
+
+bool StaticVariables::has_only_sections() {
+  const ElfFile executable(executable_link);
+  return !has_sanitizer() && !executable.has_symbol_table() && !executable.list_imported_symbols().empty();
+}
+
+bool StaticVariables::has_thread_local_variables() {
+  static const bool has_variables = [] {
+    const std::optional<StaticVariables> values = list_variables(Scope::thread_locals);
+    return values && !values->variables_.empty();
+  }();
+  return has_variables;
+}
+
+std::optional<StaticVariables> StaticVariables::record_objects(Scope scope) {
+  std::optional<StaticVariables> values = list_variables(scope);
+  if (values) {
+    values->update_values();
+  }
+  return values;
+}
+
+std::optional<StaticVariables> StaticVariables::list_variables(Scope scope) {
+  const bool accepts_sections = scope == Scope::variables_or_sections;
   StaticVariables values;
   if (has_sanitizer()) {
     return values;
@@ -222,12 +252,13 @@ std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sect
       continue;
     }
     bool follows_program = false;
-    for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
+    for (const ElfFile::Variable& variable :
+         object.file.list_writable_variables(scope == Scope::thread_locals)) {
       follows_program |= is_library_local(variable);
       const std::uintptr_t base =
           variable.is_thread_local ? get_address(object.thread_block) : object.load_address;
       if ((base != 0 || !variable.is_thread_local) && !is_constant(variable) &&
-          !is_archive_variable(variable, follows_program) && !is_runtime_variable(variable.name)) {
+          !is_runtime_variable(variable.name) && !is_archive_variable(variable, follows_program)) {
         values.add_variable(variable, base);
       }
     }
@@ -238,7 +269,6 @@ std::optional<StaticVariables> StaticVariables::record_objects(bool accepts_sect
       values.add_variable(variable, objects.front().load_address);
     }
   }
-  values.update_values();
   return values;
 }
 
@@ -267,8 +297,12 @@ void StaticVariables::update_values() {
   }
 }
 
-std::optional<std::string> StaticVariables::find_changed_variable() const {
-  const auto has_changed = [](const Region& region) { return hash_bytes(region.memory) != region.hash; };
+std::optional<std::string> StaticVariables::find_changed_variable(
+    const std::function<bool(const ElfFile::Variable&)>& is_checked) const {
+  const auto has_changed = [&](const Region& region) {
+    return (!is_checked || is_checked(symbols_[region.variable_index])) &&
+           hash_bytes(region.memory) != region.hash;
+  };
   if (const auto variable = std::ranges::find_if(variables_, has_changed); variable != variables_.end()) {
     return describe_variable(variable->variable_index);
   }
@@ -282,6 +316,12 @@ std::optional<std::string> StaticVariables::find_changed_variable() const {
     return InitialMemory::find_stack(address) || (memory && memory->size() == region.memory.size());
   });
   return block != blocks_.end() ? std::optional(describe_variable(block->variable_index)) : std::nullopt;
+}
+
+std::string StaticVariables::find_symbol_name(const void* address) const {
+  const auto variable = std::ranges::find_if(
+      variables_, [address](const Region& region) { return region.memory.data() == address; });
+  return variable != variables_.end() ? symbols_[variable->variable_index].name : "";
 }
 
 std::optional<std::string> StaticVariables::find_unverifiable_variable() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,15 @@ class StaticVariables {
   /// none of the runtime's threads is running.
   static std::optional<StaticVariables> record_values_or_sections();
 
+  /// Records only the calling thread's thread_local variables, as far as they are known.
+  static StaticVariables record_thread_values();
+
+  /// Whether the executable is stripped, and record_values_or_sections() can record it.
+  static bool has_only_sections();
+
+  /// Whether record_values() would include a thread_local variable.
+  static bool has_thread_local_variables();
+
   /// False if this holds sections.
   [[nodiscard]] bool has_names() const { return has_names_; }
 
@@ -33,8 +43,13 @@ class StaticVariables {
   void update_values();
 
   /// Describes a variable whose bytes have changed since record_values(), as "the static variable `x`". Only
-  /// the thread that has recorded the values may call it.
-  [[nodiscard]] std::optional<std::string> find_changed_variable() const;
+  /// the thread that has recorded the values may call it. `is_checked` selects the variables; the default is
+  /// all.
+  [[nodiscard]] std::optional<std::string> find_changed_variable(
+      const std::function<bool(const ElfFile::Variable&)>& is_checked = {}) const;
+
+  /// Returns the mangled name of the variable that starts at `address`, or an empty string.
+  [[nodiscard]] std::string find_symbol_name(const void* address) const;
 
   /// Describes a variable that points to memory of unknown extent, such as that of `mmap`.
   [[nodiscard]] std::optional<std::string> find_unverifiable_variable() const;
@@ -46,8 +61,11 @@ class StaticVariables {
     std::uint64_t hash = 0;
   };
   class BlockCollector;
+  enum class Scope : std::uint8_t { thread_locals, named_variables, variables_or_sections };
 
-  static std::optional<StaticVariables> record_objects(bool accepts_sections);
+  /// Lists the variables without their values.
+  static std::optional<StaticVariables> list_variables(Scope scope);
+  static std::optional<StaticVariables> record_objects(Scope scope);
   void add_variable(const ElfFile::Variable& variable, std::uintptr_t base_address);
   [[nodiscard]] std::string describe_variable(std::size_t index) const;
 

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "os/descendants.hpp"
+#include "os/import_redirection.hpp"
 #include "os/system.hpp"
 #include "processes/fork_hazards.hpp"
 #include "processes/node_connection.hpp"
@@ -272,6 +273,9 @@ bool is_template_process() {
 void serve_template(Program& program, const ProcessHooks& hooks) {
   ::prctl(PR_SET_NAME, "lifeline-parent");
   set_single_threaded(true);
+  if (!program.get_template_command().empty()) {
+    redirect_signal_functions();
+  }
   adopt_orphans();  // An inherited SIG_IGN would make has_descendants() true.
   TemplateServer(program, hooks, !get_initial_hazards().has_new_hazard()).serve_node();
 }

@@ -2,6 +2,7 @@ lifeline_add_layer(program
   SOURCES
     arguments.cpp
     background_accumulator.cpp
+    construction_check.cpp
     derived_data.cpp
     input_file.cpp
     json.cpp
@@ -12,6 +13,7 @@ lifeline_add_layer(program
     parser_check.cpp
     repeating_program.cpp
     result_encoding.cpp
+    round_root.cpp
     sequential.cpp
     sequential_progress.cpp
     set_up_bag.cpp

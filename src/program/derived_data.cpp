@@ -13,7 +13,11 @@
 #include "os/elf_file.hpp"
 #include "os/math_fingerprint.hpp"
 #include "os/static_variables.hpp"
+#include "os/system.hpp"
+#include "program/construction_check.hpp"
 #include "program/instance_verification.hpp"
+#include "program/parser_check.hpp"
+#include "program/search_fingerprint.hpp"
 #include "program/single_thread.hpp"
 #include "wire/floating_point_environment.hpp"
 #include "wire/hash.hpp"
@@ -26,6 +30,7 @@ constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 
 std::atomic<bool> has_passed_static_check = false;
 thread_local InstanceVerification* current_verification = nullptr;
+constinit thread_local std::uint64_t file_mapping_count = 0;
 
 [[noreturn]] void require_static_declaration(std::string_view cause) {
   throw InputError(fmt::format(
@@ -90,28 +95,45 @@ void InstanceVerification::verify_variables() const {
   has_passed_static_check = true;
 }
 
-void InstanceVerification::refuse_instances(std::string_view cause) {
+void InstanceVerification::refuse_instances(std::string_view cause, std::string_view marker) {
   throw InputError(fmt::format(
       "--instances does not support a search with static variables that depend on its problem, and {}. Run "
-      "it "
-      "as a job of its own. If no such variable affects the result, give the problem `static auto "
-      "get_derived_data() {{ return std::tie(); }}`",
-      cause));
+      "it as a job of its own. If no such variable affects the result, give the problem `static auto "
+      "get_derived_data() {{ return std::tie({}); }}`",
+      cause, marker));
 }
 
-void note_static_declaration(StaticDeclaration declaration, ProblemRole role) {
-  if (role == ProblemRole::sample_instance && declaration == StaticDeclaration::irrelevant) {
+void note_file_mapping() {
+  ++file_mapping_count;
+}
+
+std::uint64_t count_file_accesses() {
+  return count_thread_reads() + file_mapping_count;
+}
+
+void waive_task_write_check(ProblemRole role) {
+  if (role == ProblemRole::sample_instance) {
     current_verification->waive_verification();
   }
 }
 
-void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
-                            ProblemRole role) {
+void call_with_static_check(const std::function<void()>& make_search, const std::function<void()>& make_root,
+                            StaticDeclaration declaration, ProblemRole role) {
+  const auto require_no_change = [](const std::optional<std::string>& variable) {
+    if (variable) {
+      require_static_declaration(fmt::format("{} has changed during `make_search`", *variable));
+    }
+  };
   if (role == ProblemRole::sample_instance && declaration != StaticDeclaration::irrelevant) {
     current_verification->begin_verification();
   }
-  if (role != ProblemRole::job || declaration != StaticDeclaration::absent) {
-    return call_and_publish_environment(make_search, role);
+  const bool is_checked = role == ProblemRole::job && declaration == StaticDeclaration::absent;
+  if (!is_checked || StaticVariables::has_only_sections()) {
+    // The threads of a node change the sections, so the process that has parsed the problem checks for all.
+    const std::function<void()> check_sections = [&] { require_no_change(find_static_write(make_search)); };
+    call_and_publish_environment(is_checked && is_verifying_construction() ? check_sections : make_search,
+                                 role);
+    return make_root();
   }
   const auto values = record_static_variables();
   if (const auto* const cause = std::get_if<std::string>(&values)) {
@@ -119,10 +141,10 @@ void call_with_static_check(const std::function<void()>& make_search, StaticDecl
   }
   const int rounding_mode = std::fegetround();
   call_and_publish_environment(make_search, role);
-  if (const auto variable = std::get<StaticVariables>(values).find_changed_variable()) {
-    require_static_declaration(fmt::format("{} has changed during `make_search`", *variable));
-  }
-  has_passed_static_check = std::fegetround() == rounding_mode;
+  require_no_change(std::get<StaticVariables>(values).find_changed_variable());
+  make_root();
+  has_passed_static_check =
+      std::fegetround() == rounding_mode && !std::get<StaticVariables>(values).find_changed_variable();
 }
 
 void prepare_user_thread() {
@@ -144,7 +166,7 @@ void DerivedDataHasher::add_bytes(BytesView bytes) {
 }
 
 void DerivedDataHasher::add_function(std::uintptr_t address) {
-  add_word(find_image_offset(address).value_or(0));
+  function_hash_ = hash_pair(function_hash_, find_image_offset(address).value_or(0));
 }
 
 void DerivedDataHasher::check_declared_variable(const volatile void* variable) {
@@ -168,7 +190,8 @@ void DerivedDataHasher::check_pointer(const volatile void* pointer) const {
 }
 
 std::uint64_t DerivedDataHasher::finish_hash() const {
-  return hash_pair(hash_, includes_math_library_ ? compute_math_fingerprint() : 0);
+  return make_search_fingerprint(
+      hash_, hash_pair(function_hash_, includes_math_library_ ? compute_math_fingerprint() : 0));
 }
 
 }  // namespace lifeline::detail

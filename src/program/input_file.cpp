@@ -11,9 +11,9 @@ namespace lifeline {
 void Arguments::add(std::string name, std::string help, InputFile& target) {
   const auto map_file = [name](std::string_view path) {
     InputFile file;
-    detail::suspend_parser_check();  // An exception ends the check.
+    detail::begin_static_initializer(nullptr);  // An exception ends the check.
     file.set_file(&detail::map_input_file(name, std::string(path)));
-    detail::resume_parser_check();
+    detail::end_static_initializer();
     return file;
   };
   add_target(std::move(name), std::move(help), target, map_file);

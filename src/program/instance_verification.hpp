@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <variant>
@@ -21,18 +22,25 @@ class InstanceVerification {
   void begin_verification();
   [[nodiscard]] bool is_required() const { return values_.has_value(); }
 
-  /// The problem has declared that no static variable affects its result.
+  /// The problem has declared `ignore_task_writes`.
   void waive_verification() { is_waived_ = true; }
   [[nodiscard]] bool is_waived() const { return is_waived_; }
 
   /// Throws InputError if a variable may have changed since the first begin_verification().
   void verify_variables() const;
 
-  [[noreturn]] static void refuse_instances(std::string_view cause);
+  /// `marker` is what the declaration must list to waive the failed check.
+  [[noreturn]] static void refuse_instances(std::string_view cause, std::string_view marker = {});
 
  private:
   std::optional<std::variant<StaticVariables, std::string>> values_;  ///< Or why they are unknown.
   bool is_waived_ = false;
 };
+
+/// Counts a call of `mmap` with a file.
+void note_file_mapping();
+
+/// Returns how often the calling thread has read or mapped a file.
+std::uint64_t count_file_accesses();
 
 }  // namespace lifeline::detail

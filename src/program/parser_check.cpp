@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cfenv>
 #include <locale>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "os/static_variables.hpp"
 
@@ -28,50 +30,95 @@ void fill_library_caches() {
   facet.narrow(characters.begin(), characters.end(), '?', converted.data());
 }
 
-class ParserCheck;
-constinit thread_local ParserCheck* current_check = nullptr;
+/// Returns the part of a mangled name that a function's static variable shares with its guard and with its
+/// temporaries. An optimizer may append a suffix.
+std::string_view get_base_name(std::string_view name) {
+  for (const std::string_view prefix : {"_ZGV", "_ZGR", "_Z"}) {
+    if (name.starts_with(prefix)) {
+      return name.substr(prefix.size(), name.find('.') - prefix.size());
+    }
+  }
+  return {};
+}
 
-class ParserCheck {
+class WriteCheck;
+constinit thread_local WriteCheck* current_check = nullptr;
+
+/// Finds a write of the calling thread to a static variable, other than the initialization of one in a
+/// function.
+class WriteCheck {
  public:
-  explicit ParserCheck(StaticVariables values) : values_(std::move(values)) { current_check = this; }
-  ~ParserCheck() { current_check = nullptr; }
-  ParserCheck(const ParserCheck&) = delete;
-  ParserCheck& operator=(const ParserCheck&) = delete;
+  explicit WriteCheck(StaticVariables& values) : values_(&values) { current_check = this; }
+  ~WriteCheck() { current_check = nullptr; }
+  WriteCheck(const WriteCheck&) = delete;
+  WriteCheck& operator=(const WriteCheck&) = delete;
 
-  void suspend_check() {
-    if (suspension_count_++ == 0 && !changed_variable_) {
-      changed_variable_ = values_.find_changed_variable();
+  void begin_initializer(const void* guard) {
+    compare_values();
+    initialized_names_.emplace_back(get_base_name(values_->find_symbol_name(guard)));
+  }
+
+  void end_initializer() {
+    compare_values();
+    initialized_names_.pop_back();
+    if (is_active()) {
+      values_->update_values();
     }
   }
 
-  void resume_check() {
-    if (suspension_count_ == 1 && !changed_variable_) {
-      values_.update_values();
-    }
-    --suspension_count_;
-  }
-
-  /// Returns the values, which the parsers have not changed.
-  StaticVariables finish_check() {
-    suspend_check();
-    if (changed_variable_) {
-      throw InputError(fmt::format(
-          "{} has changed in a parser of the arguments or in `validate`. The nodes receive only the fields "
-          "of the problem, so store the value, or the path of its file, in one. Code that needs static "
-          "variables belongs in `make_search`, with those that tasks read in `get_derived_data`",
-          *changed_variable_));
-    }
-    return std::move(values_);
+  std::optional<std::string> finish_check() {
+    current_check = nullptr;
+    compare_values();
+    return changed_variable_;
   }
 
  private:
-  StaticVariables values_;
-  unsigned suspension_count_ = 0;
+  [[nodiscard]] bool is_active() const {
+    return !changed_variable_ && std::ranges::none_of(initialized_names_, &std::string::empty);
+  }
+
+  void compare_values() {
+    if (is_active()) {
+      changed_variable_ = values_->find_changed_variable([this](const ElfFile::Variable& variable) {
+        return std::ranges::none_of(initialized_names_, [&](const std::string& name) {
+          return get_base_name(variable.name).starts_with(name);
+        });
+      });
+    }
+  }
+
+  StaticVariables* values_;
+  /// The base names of the variables whose initializers are running. The name is empty for a variable of the
+  /// runtime or of a stripped executable, and all writes are then exempt.
+  std::vector<std::string> initialized_names_;
   std::optional<std::string> changed_variable_;
 };
 
+/// Calls `function` with the thread's check, if there is one. That may itself initialize static variables.
+void call_current_check(const auto& function) {
+  if (WriteCheck* const check = std::exchange(current_check, nullptr)) {
+    function(*check);
+    current_check = check;
+  }
+}
+
+/// Sets `values` to those before the call, and returns a variable that `function` has changed.
+std::optional<std::string> call_with_write_check(const std::function<void()>& function,
+                                                 std::optional<StaticVariables>& values) {
+  fill_library_caches();
+  values = StaticVariables::record_values_or_sections();
+  if (!values) {
+    function();
+    return std::nullopt;
+  }
+  WriteCheck check(*values);
+  function();
+  return check.finish_check();
+}
+
 /// Never destroyed, since `main` may call `run_main` from an exit handler.
 constinit StaticVariables* initial_values = nullptr;
+constinit int initial_rounding_mode = 0;
 
 }  // namespace
 
@@ -80,18 +127,19 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
     return parse();  // The parsers of an interpreted search are the library's.
   }
   const int rounding_mode = std::fegetround();
-  fill_library_caches();
-  std::optional<StaticVariables> values = StaticVariables::record_values_or_sections();
-  std::optional<ParserCheck> check;
-  if (values) {
-    check.emplace(*std::move(values));
+  std::optional<StaticVariables> values;
+  Bytes problem;
+  if (const auto variable = call_with_write_check([&] { problem = parse(); }, values)) {
+    throw InputError(fmt::format(
+        "{} has changed in a parser of the arguments or in `validate`. The nodes receive only the fields "
+        "of the problem, so store the value, or the path of its file, in one. Code that needs static "
+        "variables belongs in `make_search`, with those that tasks read in `get_derived_data`. Fill a "
+        "constant table in `main`",
+        *variable));
   }
-  Bytes problem = parse();
-  if (check) {
-    StaticVariables final_values = check->finish_check();
-    if (initial_values == nullptr && final_values.has_names()) {
-      initial_values = new StaticVariables(std::move(final_values));
-    }
+  if (initial_values == nullptr && values && values->has_names()) {
+    initial_values = new StaticVariables(*std::move(values));
+    initial_rounding_mode = rounding_mode;
   }
   if (std::fegetround() != rounding_mode) {
     throw InputError(
@@ -101,9 +149,17 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
   return problem;
 }
 
+std::optional<std::string> find_static_write(const std::function<void()>& function) {
+  std::optional<StaticVariables> values;
+  return call_with_write_check(function, values);
+}
+
 void require_initial_static_variables() {
-  const std::optional<std::string> variable =
-      initial_values != nullptr ? initial_values->find_changed_variable() : "a static variable may";
+  std::optional<std::string> variable = "a static variable may";
+  if (initial_values != nullptr) {
+    variable = std::fegetround() != initial_rounding_mode ? "the rounding mode"
+                                                          : initial_values->find_changed_variable();
+  }
   if (variable) {
     throw InputError(
         fmt::format("{} {} changed since the first call of `run_main`, and the nodes of this job would run "
@@ -117,19 +173,16 @@ void require_initial_static_variables() {
 void accept_static_variables() {
   if (initial_values != nullptr) {
     initial_values->update_values();
+    initial_rounding_mode = std::fegetround();
   }
 }
 
-void suspend_parser_check() {
-  if (current_check != nullptr) {
-    current_check->suspend_check();
-  }
+void begin_static_initializer(const void* guard) {
+  call_current_check([guard](WriteCheck& check) { check.begin_initializer(guard); });
 }
 
-void resume_parser_check() {
-  if (current_check != nullptr) {
-    current_check->resume_check();
-  }
+void end_static_initializer() {
+  call_current_check([](WriteCheck& check) { check.end_initializer(); });
 }
 
 }  // namespace lifeline::detail

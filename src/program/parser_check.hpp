@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
 
 #include "lifeline/detail/program.hpp"
 
@@ -12,15 +14,20 @@ namespace lifeline::detail {
 /// a static variable or the rounding mode.
 Bytes parse_with_static_check(const Program& program, const std::function<Bytes()>& parse);
 
-/// Throws InputError if a static variable has changed since the first parse_with_static_check() of this
-/// process, or if that is unknown.
+/// Calls `function`, and describes a static variable that it has changed. This works in a stripped executable
+/// too, but no other thread of the runtime may be running.
+std::optional<std::string> find_static_write(const std::function<void()>& function);
+
+/// Throws InputError if a static variable or the rounding mode has changed since the first
+/// parse_with_static_check() of this process, or if that is unknown.
 void require_initial_static_variables();
 
 /// Makes the present values the initial ones, after user code of the search has run in this process.
 void accept_static_variables();
 
-/// Between these two calls, which may nest, the calling thread's writes are not those of a parser.
-void suspend_parser_check();
-void resume_parser_check();
+/// Between these two calls, which may nest, the calling thread may write to the variable of `guard`, or to
+/// any if that is null.
+void begin_static_initializer(const void* guard);
+void end_static_initializer();
 
 }  // namespace lifeline::detail

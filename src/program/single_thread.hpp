@@ -5,7 +5,7 @@
 
 namespace lifeline::detail {
 
-/// Whether a call of `make_search` has been found to change no static variable.
+/// Whether the construction of the search has been found to change no static variable.
 bool has_excluded_static_writes();
 
 /// Destroys the calling thread's results of `make_worker`, as its exit would. No task may follow.

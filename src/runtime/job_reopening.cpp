@@ -65,6 +65,9 @@ JobDescription make_reopened_description(const JobDirectory& directory, const Di
   if (options.accepts_build) {
     description.fingerprints.program.clear();
   }
+  if (options.accepts_derived_data) {
+    description.first_compared_run_number = run_number + 1;
+  }
   if (options.starts_from_root) {
     description.run_number = run_number;
     description.snapshots.clear();
@@ -110,7 +113,7 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
   if (options.starts_from_root) {
     SnapshotCatalog(directory).discard_earlier_runs(run_number);
   }
-  if (options.accepts_build || options.starts_from_root) {
+  if (options.accepts_build || options.accepts_derived_data || options.starts_from_root) {
     directory.restrict_to_run(run_number).write_description(description);
   }
   if (options.starts_from_root) {

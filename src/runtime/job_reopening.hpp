@@ -9,6 +9,7 @@ namespace lifeline::detail {
 
 struct RestartOptions {
   bool accepts_build = false;
+  bool accepts_derived_data = false;
   bool starts_from_root = false;
 };
 

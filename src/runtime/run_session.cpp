@@ -11,6 +11,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
+#include "program/search_fingerprint.hpp"
 #include "runtime/listen_address.hpp"
 #include "wire/invariant.hpp"
 #include "wire/thread_reserve.hpp"
@@ -232,7 +233,7 @@ void RunSession::send_construction_notice(const Address& joiner) {
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
   job.search_fingerprint = application_.get_search_fingerprint();
-  // R168. Another build may hold the same data in another form.
+  // R168.
   if (const SavedSearchFingerprint& saved = state.search_fingerprint;
       saved.program == job.fingerprints.program) {
     if (const std::optional<std::string> cause =
@@ -240,6 +241,14 @@ void RunSession::found_run(JobDefinition job, RestoredState state) {
       throw std::runtime_error(*cause);
     }
     job.search_fingerprint = saved.search ? saved.search : job.search_fingerprint;
+  } else if (saved.search && job.search_fingerprint &&
+             !have_equal_derived_data(*saved.search, *job.search_fingerprint)) {
+    throw std::runtime_error(
+        "refused: this build derives other data than the one that has saved the job. A file or an "
+        "environment "
+        "variable that `make_search` reads may have changed. If the saved tasks and results are valid with "
+        "the "
+        "new data, run `lifeline restart --accept-derived-data`");
   }
   enter_state(Joining{});
   node_.found_run(RunId{generate_nonce()}, std::move(job), std::move(state));

@@ -43,6 +43,9 @@ std::string format_job_description(const JobDescription& description) {
   if (description.first_log_index_run_number) {
     json["first_run_with_log_index"] = *description.first_log_index_run_number;
   }
+  if (description.first_compared_run_number != 0) {
+    json["first_run_with_compared_data"] = description.first_compared_run_number;
+  }
   if (description.directory_inode != 0) {
     json["directory_inode"] = description.directory_inode;
   }
@@ -103,6 +106,7 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
     if (json.contains("first_run_with_log_index")) {
       description.first_log_index_run_number = json.at("first_run_with_log_index").get<std::uint32_t>();
     }
+    description.first_compared_run_number = json.value("first_run_with_compared_data", 0U);
     description.directory_inode = json.value("directory_inode", std::uint64_t{0});
     description.slurm_job_name = json.value("slurm_job_name", "");
     description.settings = json.value("settings", description.settings);

@@ -44,6 +44,8 @@ struct JobDescription {
   /// Of the job directory when run `run_number` started; 0 if unknown. Another one shows a transfer (R67).
   std::uint64_t directory_inode = 0;
   std::string slurm_job_name;  ///< Of the node that has created the description, if it ran under Slurm.
+  /// The snapshots of earlier runs resume with any derived data (R168).
+  std::uint32_t first_compared_run_number = 0;
 };
 
 std::string format_job_description(const JobDescription& description);

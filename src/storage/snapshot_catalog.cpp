@@ -186,6 +186,9 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
         if (is_unlisted && has_damaged_partial_file(*directory_, description, *candidate, last_run_number)) {
           throw DecodeError("its partial solution file is missing or was changed");
         }
+        if (candidate->run_number < description.first_compared_run_number) {
+          state->search_fingerprint.search.reset();
+        }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
                      [this](SnapshotName snapshot) { return has_manifest(snapshot); });

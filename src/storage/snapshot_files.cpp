@@ -182,6 +182,9 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
     if (version >= 3) {
       reader.key_version_ = decode<KeyVersion>(records[3]);
     }
+    if (version < 5) {  // No other build can compare it.
+      reader.manifest_.search_fingerprint.search.reset();
+    }
   });
   return reader;
 }

@@ -90,8 +90,9 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
 }
 
 void Scheduler::begin_phase(const Phase& phase) {
+  static std::atomic<std::uint64_t> execution_count = 0;  // A program outlives the scheduler of a run.
   phase_ = std::make_shared<const Phase>(
-      Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
+      Phase{.index = phase.index, .input = phase.input, .execution_number = ++execution_count});
   requests_.signals_->task_signals.execution_number.store(phase_->execution_number, relaxed);
   chunk_pool_.begin_phase();
   update_backlog();

@@ -26,23 +26,37 @@ class SplitBackoff {
     return now - preparation_duration_;
   }
 
+  /// For a batch whose tasks have all completed.
+  void record_completed_work(Clock::duration duration) {
+    completed_duration_ += duration;
+    if (completed_duration_ >= min_completed_duration) {
+      completed_duration_ = {};
+      split_count_ = 0;
+    }
+  }
+
   /// `chunk` is what the worker held during the batch. The sizes are those of its bag, in any unit.
   void record_long_batch(Clock::duration duration, std::string_view chunk, std::uint64_t size_before,
                          std::uint64_t size_after) {
     const Clock::duration doubled_preparation = 2 * duration / work_per_preparation;
     if (!insert_chunk(chunk)) {  // The same task has started again.
       preparation_duration_ = std::max(preparation_duration_, doubled_preparation);
-    } else if (size_after == size_before) {
-      // A single successor is usually the remainder, but may be the same call with another seed.
+    } else if (size_after < size_before) {
+      record_completed_work(duration);
+    } else if (size_after == size_before || ++split_count_ > max_split_count) {
+      // A single successor is usually the remainder, but may be the same call with another seed. So may one
+      // of several, if the others take no time.
       preparation_duration_ =
           std::min(preparation_duration_ + (doubled_preparation / 8), doubled_preparation);
-    } else if (size_after > size_before) {
+    } else {
       preparation_duration_ /= 2;
     }
   }
 
  private:
   static constexpr int work_per_preparation = 10;  ///< That of SplitPolicy.
+  static constexpr Clock::duration min_completed_duration = min_batch_duration / 4;
+  static constexpr unsigned max_split_count = 8;
   static constexpr std::size_t max_chunk_count = 256;
 
   /// Returns false if a recent long batch had the same chunk.
@@ -59,6 +73,8 @@ class SplitBackoff {
   }
 
   Clock::duration preparation_duration_{};
+  unsigned split_count_ = 0;  ///< Into several parts, since tasks have completed in `min_completed_duration`.
+  Clock::duration completed_duration_{};
   std::deque<std::size_t> chunk_hashes_;
 };
 

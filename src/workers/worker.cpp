@@ -437,6 +437,8 @@ void Worker::run_batch(std::uint32_t signal) {
   } else if (duration >= SplitBackoff::min_batch_duration) {
     split_backoff_.record_long_batch(duration, origin_.chunk.get_view(), bag_size,
                                      bag_->estimate_encoded_size());
+  } else {
+    split_backoff_.record_completed_work(duration);
   }
   retry_plan_.task_count -= std::min(retry_plan_.task_count, std::max<std::uint64_t>(task_count, 1));
 }

@@ -1,5 +1,9 @@
 // A recursion that was ported with its habits: global variables, a `main` of its own, and a library with
 // process-wide state. The variable MAIN_FORM selects the form of `main`.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <cfenv>
 #include <chrono>
@@ -36,9 +40,24 @@ std::vector<long>& get_singleton() {
   return weights;
 }
 
+/// The first call selects the value.
+long get_first_weight(long weight = 0) {
+  static const long first_weight = weight;
+  return first_weight;
+}
+
+long map_first_digit(const std::string& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  void* const memory = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  const long digit = *static_cast<const char*>(memory) - '0';
+  ::munmap(memory, 1);
+  ::close(descriptor);
+  return digit;
+}
+
 long sum_static_weights() {
-  return global_weight + (global_flag ? 1 : 0) + global_weights.back() + std::ssize(appended_weights) +
-         std::ssize(get_singleton());
+  return get_first_weight() + global_weight + (global_flag ? 1 : 0) + global_weights.back() +
+         std::ssize(appended_weights) + std::ssize(get_singleton());
 }
 
 /// Stands for a solver that catches the signals to end early. Returns 1 unless it has been interrupted.
@@ -81,17 +100,11 @@ struct LeafSum {
   long weight;
   std::string library;
 
-  [[nodiscard]] Task make_root() const {
-    if (library == "root") {
-      global_weight = 1;
-    }
-    return height;
-  }
+  [[nodiscard]] Task make_root() const { return height; }
 
   void execute(Task task, lifeline::Context<LeafSum>& context) const {
     if (task == 0) {
-      const bool has_solver =
-          !library.empty() && library != "rounding" && library != "counting" && library != "root";
+      const bool has_solver = library == "restoring" || library == "resetting" || library == "raising";
       return context.add(has_solver ? run_solver(library)
                                     : weight + sum_static_weights() + count_upward_roundings());
     }
@@ -114,7 +127,7 @@ struct Problem {
     arguments.add("height", "The height of the tree", height);
     arguments.add("--global", "A weight in a global variable", global_weight);
     arguments.add_flag("--global-flag", "Adds 1 to the weight", global_flag);
-    arguments.add("--library", "restoring, resetting, raising or rounding", library);
+    arguments.add("--library", "What `make_search` or the solver of a leaf does", library);
     arguments.add("--weight-path", "A file that `make_search` reads", weight_path);
     arguments.add("--file", "A file that is only mapped", file);
     arguments.add_file("--storage", "A file that names where the weight 1 goes",
@@ -150,6 +163,10 @@ struct Problem {
       }
     } else if (storage == "initializer") {
       [[maybe_unused]] static const long initialized_weight = global_weight = 1;
+    } else if (storage == "argument") {
+      get_first_weight(1);
+    } else if (storage == "seed") {
+      std::srand(7);  // NOLINT(cert-msc*)
     } else if (storage == "rounding") {
       std::fesetround(FE_UPWARD);
     }
@@ -164,7 +181,15 @@ struct Problem {
 
   [[nodiscard]] LeafSum<ChildCount> make_search() const {
     LeafSum<ChildCount> search{.height = height, .weight = weight, .library = library};
-    if (!weight_path.empty()) {
+    if (library == "reseeding") {
+      std::srand(7);  // NOLINT(cert-msc*)
+    }
+    if (library == "drawing" || library == "reseeding") {
+      search.weight = std::rand() % 100;  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    }
+    if (library == "mapping") {
+      search.weight = map_first_digit(weight_path);
+    } else if (!weight_path.empty()) {
       std::ifstream(weight_path) >> search.weight;
     }
     if (library == "rounding") {
@@ -174,7 +199,79 @@ struct Problem {
     return search;
   }
 
-  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+  [[nodiscard]] static auto get_derived_data() { return std::tie(lifeline::ignore_task_writes); }
+};
+
+/// Its `make_root` appends to the tables that `tables` names, and each leaf adds their lengths.
+struct RootTables {
+  using Task = int;  ///< The height of the subtree.
+  using Result = long;
+
+  int height = 0;
+  std::string tables;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "The height of the tree", height);
+    arguments.add("tables", "static, thread_local or both", tables);
+  }
+
+  [[nodiscard]] Task make_root() const {
+    if (tables != "thread_local") {
+      appended_weights.push_back(1);
+    }
+    thread_weight += tables != "static" ? 1 : 0;
+    return height;
+  }
+
+  static void execute(Task task, auto& context) {
+    if (task == 0) {
+      std::this_thread::sleep_for(1ms);
+      context.add(std::ssize(appended_weights) + thread_weight + global_weight);
+    }
+    for (int index = 0; index < 2 && task > 0; ++index) {
+      context.spawn(task - 1);
+    }
+  }
+};
+
+/// The weight of each round is in a global variable. The result is the sum of the rounds 1 to 3.
+struct RootRounds {
+  using Task = int;
+  using Result = long;
+
+  struct Round {
+    long weight = 1;
+    long earlier_sum = 0;
+  };
+
+  int height = 0;
+  bool is_set_up_writer = false;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "The height of the tree", height);
+    arguments.add_flag("--set-up", "Set-up code stores the weight, instead of `make_root`", is_set_up_writer);
+  }
+
+  static void execute(Task task, lifeline::Context<RootRounds>& context) {
+    RootTables::execute(task, context);
+  }
+
+  [[nodiscard]] Task make_root(const Round& round) const {
+    if (!is_set_up_writer || round.weight == 1) {
+      global_weight = round.weight;
+    }
+    return height;
+  }
+
+  std::optional<Round> set_up_next_round(const Round& round, Result sum,
+                                         lifeline::SetupContext& /*context*/) const {
+    if (is_set_up_writer) {
+      global_weight = round.weight + 1;
+    }
+    return round.weight < 3 ? std::optional(Round{round.weight + 1, round.earlier_sum + sum}) : std::nullopt;
+  }
+
+  static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
 };
 
 /// Its first task builds a table from the problem.
@@ -200,7 +297,30 @@ struct DeclaredLazyTable {
 
   void declare_arguments(lifeline::Arguments& arguments) { arguments.add("weight", "The result", weight); }
   [[nodiscard]] LazyTable<IsConstant> make_search() const { return {weight}; }
-  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+
+  [[nodiscard]] static auto get_derived_data() {
+    if constexpr (IsConstant) {
+      return std::tie(lifeline::ignore_task_writes);
+    } else {
+      return std::tie();
+    }
+  }
+};
+
+/// The first task of each thread stores the weight.
+struct ThreadTable {
+  using Task = int;
+  using Result = long;
+
+  long weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) { arguments.add("weight", "The result", weight); }
+  static Task make_root() { return 0; }
+
+  void execute(Task /*task*/, lifeline::Context<ThreadTable>& context) const {
+    thread_weight = thread_weight == 0 ? weight : thread_weight;
+    context.add(thread_weight);
+  }
 };
 
 struct ThreadLocalProblem {
@@ -208,11 +328,24 @@ struct ThreadLocalProblem {
   [[nodiscard]] static auto get_derived_data() { return std::tie(thread_weight); }
 };
 
-int run_fixed_job(const char* program, const char* height) {
+int run_fixed_job(const char* program, const char* height, const char* library) {
   const std::string directory = std::string("job-") + height;
-  const std::array arguments{program,           "run",       "--nodes",  "2",   "--workers", "1", "--job-dir",
-                             directory.c_str(), "--library", "counting", height};
+  const std::array arguments{program,           "run",       "--nodes", "2",   "--workers", "1", "--job-dir",
+                             directory.c_str(), "--library", library,   height};
   return lifeline::run_main<Problem<2>>(static_cast<int>(arguments.size()), arguments.data());
+}
+
+int run_sweep(const char* program, std::string_view form) {
+  std::ofstream("preparations", std::ios::app) << '+';
+  const int exit_code = run_fixed_job(program, "4", "counting");
+  std::cout << "between the jobs\n" << std::flush;
+  global_weight = form == "global_sweep" ? 2 : 1;
+  std::srand(7);  // NOLINT(cert-msc*)
+  if (form == "rounding_sweep") {
+    std::fesetround(FE_UPWARD);
+  }
+  return exit_code != 0 ? exit_code
+                        : run_fixed_job(program, "5", form == "seed_sweep" ? "drawing" : "counting");
 }
 
 /// Bounds the chain of processes if nodes become launchers.
@@ -238,11 +371,16 @@ int main(int argc, char** argv) {
     if (argc > 1 && form != "naive_sweep") {
       return lifeline::run_main<Problem<2>>(argc, argv);
     }
-    std::ofstream("preparations", std::ios::app) << '+';
-    const int exit_code = run_fixed_job(argv[0], "4");
-    std::cout << "between the jobs\n" << std::flush;
-    global_weight = form == "sweep" ? 1 : 2;
-    return exit_code != 0 ? exit_code : run_fixed_job(argv[0], "5");
+    return run_sweep(argv[0], form);
+  }
+  if (form == "root_tables") {
+    return lifeline::run_main<RootTables>(argc, argv);
+  }
+  if (form == "root_rounds") {
+    return lifeline::run_main<RootRounds>(argc, argv);
+  }
+  if (form == "thread_table") {
+    return lifeline::run_main<ThreadTable>(argc, argv);
   }
   if (form == "lazy_table") {
     return lifeline::run_main<LazyTable<false>>(argc, argv);

@@ -55,10 +55,11 @@ struct StoppingSearch {
   lifeline::InputFile input;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("mode",
-                  "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, restart, "
-                  "restart-with-count, restart-with-sibling or double-register",
-                  mode);
+    arguments.add(
+        "mode",
+        "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, restart, "
+        "restart-with-count, restart-with-sibling, restart-with-count-and-sibling or double-register",
+        mode);
     arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
     arguments.add("log", "Gets the index of each completed step. LOG.workers gets the lines of workers",
                   log_path);
@@ -111,10 +112,11 @@ struct StoppingSearch {
     const auto end_time = std::chrono::steady_clock::now() + std::chrono::milliseconds(task.end * step_ms);
     while (std::chrono::steady_clock::now() < end_time) {
       if (context.should_split()) {
-        if (mode == "restart-with-sibling") {
+        if (mode.ends_with("sibling")) {
           context.spawn({});
         }
-        const std::uint32_t attempt_count = mode == "restart-with-count" ? task.attempt_count + 1 : 0;
+        const std::uint32_t attempt_count =
+            mode.starts_with("restart-with-count") ? task.attempt_count + 1 : 0;
         return context.spawn({.end = task.end, .attempt_count = attempt_count});
       }
       std::this_thread::sleep_for(1ms);

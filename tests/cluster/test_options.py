@@ -107,7 +107,8 @@ def test_options_of_the_tool(cluster, search):
     cluster.run_process("lifeline", "status", *seed_options.split()).assert_exit_code(0)
     run_command_lines(cluster, "lifeline", "cancel", all_options)
     founder.assert_exit_code(1)
-    run_command_lines(cluster, "lifeline", "restart", f"{all_options} --accept-build --from-root")
+    restart_flags = "--accept-build --accept-derived-data --from-root"
+    run_command_lines(cluster, "lifeline", "restart", f"{all_options} {restart_flags}")
     search.accelerate()
     search.release_final_task()
     cluster.start_node().assert_exit_code(0)

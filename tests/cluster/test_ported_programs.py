@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
@@ -48,6 +49,47 @@ def assert_refusal(process, exit_code, cause, earlier_output=""):
 def test_parser_that_changes_a_static_variable_is_refused(cluster, program, storage):
     process = cluster.run_process(program, *RUN, 4, "--storage", write_file(cluster, "storage", storage))
     assert_refusal(process, 2, "has changed in a parser of the arguments or in `validate`")
+
+
+def test_parser_that_writes_inside_a_static_initializer_is_refused(cluster):
+    path = write_file(cluster, "storage", "initializer")
+    process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", path)
+    assert_refusal(process, 2, "global_weight` has changed in a parser")
+
+
+@pytest.mark.parametrize("command", [RUN, ["node", "--job-dir", "job"]])
+def test_search_that_draws_from_the_seed_of_a_parser_is_refused(cluster, program, command):
+    arguments = [4, "--storage", write_file(cluster, "storage", "seed"), "--library"]
+    assert_refusal(cluster.run_process(program, *command, *arguments, "drawing"), 2, "calls `rand`")
+    reference = cluster.run_process(program, "sequential", *arguments, "drawing")
+    assert_output(cluster.run_process(program, *command, *arguments, "reseeding"), reference.read_stdout())
+
+
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+@pytest.mark.parametrize(
+    ("form", "arguments", "weight"),
+    [("root_tables", ["static"], 1), ("root_tables", ["thread_local"], 1), ("root_rounds", [], 6)],
+)
+def test_variable_that_make_root_sets_reaches_all_workers(
+    cluster, monkeypatch, form, arguments, weight, has_worker_processes
+):
+    monkeypatch.setenv("MAIN_FORM", form)
+    if has_worker_processes:
+        monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    process = cluster.run_process(PROGRAM, "run", "--nodes", 3, "--workers", 2, 11, *arguments)
+    assert_output(process, f"{weight * 2**11}\n")
+
+
+def test_rollback_does_not_repeat_make_root(cluster, program, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "root_tables")
+    assert_output(cluster.run_process(program, "sequential", "--roll-back", "round", 4, "static"), "16\n")
+
+
+def test_make_root_that_sets_a_thread_local_and_a_shared_variable_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "root_tables")
+    process = cluster.run_process(PROGRAM, *RUN, 4, "both")
+    assert_refusal(process, 2, "thread_weight`")
+    assert "appended_weights`" in process.read_stderr()
 
 
 @pytest.mark.parametrize("command", [["sequential"], ["check"], ["node", "--job-dir", "job"]])
@@ -110,9 +152,17 @@ def test_main_that_reads_standard_input_is_refused(cluster, monkeypatch):
     assert_refusal(cluster.run_process(PROGRAM, *RUN, 4), 2, "has read from standard input")
 
 
-def test_later_job_is_refused_if_main_has_changed_a_static_variable(cluster, monkeypatch):
-    monkeypatch.setenv("MAIN_FORM", "global_sweep")
-    assert_refusal(cluster.run_process(PROGRAM), 2, "global_weight` has changed", "16\nbetween the jobs\n")
+@pytest.mark.parametrize(
+    ("form", "cause"),
+    [
+        ("global_sweep", "global_weight` has changed"),
+        ("rounding_sweep", "the rounding mode has changed"),
+        ("seed_sweep", "calls `rand`"),
+    ],
+)
+def test_later_job_is_refused_if_main_has_changed_its_state(cluster, monkeypatch, form, cause):
+    monkeypatch.setenv("MAIN_FORM", form)
+    assert_refusal(cluster.run_process(PROGRAM), 2, cause, "16\nbetween the jobs\n")
 
 
 @pytest.mark.parametrize("has_worker_processes", [False, True])
@@ -149,6 +199,25 @@ def test_finished_job_answers_only_for_its_derived_data(cluster, subcommand):
     assert STORED_NOTICE in repeated.read_stderr()
 
 
+@pytest.mark.parametrize("weight", [1, 2])
+def test_accepted_build_resumes_only_with_equal_or_accepted_derived_data(cluster, weight):
+    path = write_file(cluster, "weight", "1")
+    founder = cluster.start_node(4, "--weight-path", path, worker_count=0)
+    founder.wait_for_event("joined")
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    cluster.program = shutil.copy(BIN_DIRECTORY / PROGRAM, str(cluster.directory / "rebuilt"))
+    with open(cluster.program, "ab") as program:
+        program.write(b"another build")
+    cluster.run_tool("restart", "--accept-build").assert_exit_code(0)
+    path.write_text(str(weight))
+    if weight != 1:
+        assert_refusal(cluster.start_node(), 1, "this build derives other data")
+        cluster.run_tool("restart", "--accept-derived-data").assert_exit_code(0)
+    cluster.start_node().assert_exit_code(0)
+    assert cluster.read_result()["result"] == 16 * weight
+
+
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("library", ["restoring", "resetting"])
 @pytest.mark.parametrize("stop", ["time limit", "Ctrl-C", "notice"])
@@ -175,21 +244,34 @@ def test_declared_thread_local_variable_is_refused(cluster, monkeypatch):
 
 
 @pytest.mark.parametrize("command", [["sequential"], RUN])
-def test_instances_do_not_share_a_table_that_a_task_builds(cluster, monkeypatch, command):
-    instances = ["--json", "--instances", write_file(cluster, "instances", "2\n3\n5\n")]
-    monkeypatch.setenv("MAIN_FORM", "lazy_table")
-    refused = cluster.run_process(PROGRAM, *command, *instances)
+@pytest.mark.parametrize(
+    ("form", "variable"),
+    [("lazy_table", "::table`"), ("declared_lazy_table", "::table`"), ("thread_table", "thread_weight`")],
+)
+def test_instances_do_not_share_a_table_that_a_task_builds(
+    cluster, monkeypatch, program, command, form, variable
+):
+    monkeypatch.setenv("MAIN_FORM", form)
+    instances = write_file(cluster, "instances", "2\n3\n5\n")
+    refused = cluster.run_process(program, *command, "--instances", instances)
     assert refused.get_exit_code() in (1, 2)
-    assert "::table` has changed in a task" in refused.read_stderr()
+    for cause in [variable, "has changed in a task"] if program == PROGRAM else ["is stripped"]:
+        assert cause in refused.read_stderr()
+
+
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+def test_instances_may_declare_that_their_tables_are_constant(cluster, monkeypatch, program, command):
     monkeypatch.setenv("MAIN_FORM", "constant_lazy_table")
-    document = json.loads(cluster.run_process(PROGRAM, *command, *instances).read_stdout())
+    instances = ["--json", "--instances", write_file(cluster, "instances", "2\n3\n5\n")]
+    document = json.loads(cluster.run_process(program, *command, *instances).read_stdout())
     assert [line["result"] for line in document["result"]["instances"]] == [2, 3, 5]
 
 
-def test_node_with_another_file_of_any_instance_is_refused(cluster):
+@pytest.mark.parametrize("library", ["reading", "mapping"])
+def test_node_with_another_file_of_any_instance_is_refused(cluster, library):
     for index in range(5):
         write_file(cluster, f"weight-{index}", "1")
-    lines = "".join(f"2 --weight-path weight-{index}\n" for index in range(5))
+    lines = "".join(f"2 --library {library} --weight-path weight-{index}\n" for index in range(5))
     founder = cluster.start_node("--instances", write_file(cluster, "instances", lines), worker_count=0)
     founder.wait_for_event("joined")
     write_file(cluster, "weight-2", "7")

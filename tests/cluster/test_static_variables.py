@@ -77,7 +77,27 @@ def test_variables_of_the_runtime_and_of_streams_are_ignored(cluster):
     assert cluster.wait_for_result()["result"] == 2 * 8191
 
 
-def test_stripped_executable_requires_the_declaration(cluster):
+@pytest.fixture(name="stripped_program")
+def strip_program(cluster):
     path = cluster.directory / "stripped"
     subprocess.run(["strip", "-o", path, BIN_DIRECTORY / cluster.program], check=True)
-    assert_declaration_is_required(cluster.run_process(str(path), "sequential", "field"), "is stripped")
+    return str(path)
+
+
+COMMANDS = [["sequential"], ["run", "--nodes", 2, "--workers", 1], ["node", "--job-dir=job", "--workers=1"]]
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("storage", ["global", "local", "heap", "nested"])
+def test_stripped_executable_that_sets_a_variable_requires_the_declaration(
+    cluster, stripped_program, command, storage
+):
+    process = cluster.run_process(stripped_program, *command, storage)
+    assert_declaration_is_required(process, "of this stripped executable has changed")
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_stripped_skeleton_without_derived_data_runs(cluster, stripped_program, command):
+    process = cluster.run_process(stripped_program, *command, "field")
+    process.assert_exit_code(0)
+    assert process.read_stdout() == f"{2 * 8191}\n"

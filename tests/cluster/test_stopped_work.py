@@ -125,7 +125,9 @@ def test_task_with_a_long_preparation_does_not_split_before_it_has_worked(cluste
 
 
 @pytest.mark.usefixtures("select_worker_kind")
-@pytest.mark.parametrize("mode", ["restart", "restart-with-count", "restart-with-sibling"])
+@pytest.mark.parametrize(
+    "mode", ["restart", "restart-with-count", "restart-with-sibling", "restart-with-count-and-sibling"]
+)
 def test_task_that_restarts_after_each_split_by_age_ends(cluster, log_path, mode):
     options = ["--workers", 1, "--checkpoint-interval-ms", 20, "--step-ms", 10]
     assert run_search(cluster, "run", *options, mode, 120, log_path)["result"] == 120

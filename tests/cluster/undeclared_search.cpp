@@ -23,6 +23,8 @@ std::vector<int> mapped_weights(std::size_t{9} << 20U);  // Beyond the largest b
 std::map<int, std::vector<int>> nested_weights{{1, {1}}, {2, {1}}, {3, {1}}};
 // NOLINTEND(*-avoid-non-const-global-variables, misc-use-internal-linkage, cert-err58-cpp)
 
+const lifeline::GlobalRef<lifeline::Register<int>> static_reference("static");  // NOLINT(cert-err58-cpp)
+
 /// Adds the weight for each of 8,191 states, which take 10 ms until the file `finish` exists.
 struct WeightSum {
   struct State {
@@ -56,6 +58,7 @@ struct WeightSum {
   }
 
   [[nodiscard]] auto make_search() const {
+    const lifeline::GlobalRef<lifeline::Register<int>> reference(storage);  // The runtime notes its name.
     WeightSum space = *this;
     std::ifstream("weight") >> (storage == "field" ? space.field_weight : get_static_weight());
     std::clog << "the weight is " << 1.0 * (space.field_weight + get_static_weight()) << '\n';

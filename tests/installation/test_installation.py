@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -95,6 +96,28 @@ def test_project_of_the_tutorial_builds(prefix, tmp_path):
     run_command("cmake", "-S", tmp_path, "-B", tmp_path / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
     run_command("cmake", "--build", tmp_path / "build")
     assert "animal_count: 19\n" in run_command(tmp_path / "build/lattice_animals", "sequential", 4)
+
+
+def test_solver_under_address_sanitizer_of_clang_does_not_catch_sigterm(prefix, tmp_path):
+    """Clang links the sanitizer's `sigaction` and `signal` into the executable."""
+    (tmp_path / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.25)\n"
+        "project(ported CXX)\n"
+        "find_package(lifeline REQUIRED)\n"
+        f'add_executable(ported "{REPOSITORY}/tests/cluster/ported_search.cpp")\n'
+        "target_link_libraries(ported PRIVATE lifeline::lifeline)\n"
+    )
+    run_command("cmake", "-S", tmp_path, "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}",
+                "-DCMAKE_CXX_COMPILER=clang++-19", "-DCMAKE_CXX_FLAGS=-fsanitize=address")
+    run_command("cmake", "--build", tmp_path)
+    command = ["./ported", "node", "--job-dir=job", "--listen=127.0.0.1:0", "--workers=1", "0",
+               "--library=restoring"]
+    environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}
+    with subprocess.Popen(command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE) as node:
+        while node.poll() is None and not (tmp_path / "solving").exists():
+            time.sleep(0.01)
+        node.terminate()
+        assert (node.stdout.read(), node.wait()) == (b"", 75)
 
 
 def test_fetch_content_builds_only_the_library(tmp_path):

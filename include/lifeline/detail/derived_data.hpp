@@ -22,6 +22,12 @@ struct IgnoreMathLibrary {};
 /// differently.
 inline constexpr IgnoreMathLibrary ignore_math_library;
 
+struct IgnoreTaskWrites {};
+
+/// Among the values of the problem's `get_derived_data`, it lets the tasks of `--instances` change static and
+/// thread_local variables. No value that one instance leaves in them may affect the result of another.
+inline constexpr IgnoreTaskWrites ignore_task_writes;
+
 }  // namespace lifeline
 
 namespace lifeline::detail {
@@ -32,16 +38,19 @@ enum class ProblemRole : std::uint8_t;
 enum class StaticDeclaration : std::uint8_t {
   absent,
   listed,      ///< Its `get_derived_data` lists those that affect the result.
-  irrelevant,  ///< The problem's returns `std::tie()`.
+  irrelevant,  ///< The problem's lists no variable.
 };
 
-/// Precedes the construction of a search, also of one without `make_search`.
-void note_static_declaration(StaticDeclaration declaration, ProblemRole role);
+/// Notes whether the program of `run_main` has a `make_search` and no declaration.
+void note_undeclared_search(bool is_undeclared);
+
+/// Precedes the construction of a search whose problem declares `ignore_task_writes`.
+void waive_task_write_check(ProblemRole role);
 
 /// Calls `make_search`, and throws InputError if that may have changed a static variable which `declaration`
-/// and `role` do not allow.
-void call_with_static_check(const std::function<void()>& make_search, StaticDeclaration declaration,
-                            ProblemRole role);
+/// and `role` do not allow. Then calls `make_root`.
+void call_with_static_check(const std::function<void()>& make_search, const std::function<void()>& make_root,
+                            StaticDeclaration declaration, ProblemRole role);
 
 /// Gives the calling thread the floating-point environment that `make_search` has left.
 void prepare_user_thread();
@@ -76,6 +85,7 @@ class DerivedDataHasher {
   BytesView problem_;
   std::uint64_t hash_ = 0x9E3779B97F4A7C15U;  ///< From 0, a small word could cancel the count.
   std::uint64_t word_count_ = 0;
+  std::uint64_t function_hash_ = 0;  ///< Unlike `hash_`, it differs between builds.
   bool includes_math_library_ = true;
 };
 
@@ -288,11 +298,37 @@ consteval bool has_search_declaration() {
   }
 }
 
+/// Returns a TypeList of the values in the std::tie of the problem's declaration, and otherwise of `void`.
+template <typename Problem>
+consteval auto list_tied_types() {
+  if constexpr (requires(const Problem& problem) {
+                  requires is_specialization<decltype(problem.get_derived_data()), std::tuple>;
+                }) {
+    return list_derived_parts<decltype(std::declval<const Problem&>().get_derived_data())>();
+  } else {
+    return TypeList<void>();
+  }
+}
+
+template <typename Problem>
+consteval bool ignores_task_writes() {
+  return []<typename... Parts>(TypeList<Parts...>) {
+    return (std::is_same_v<std::remove_cvref_t<Parts>, IgnoreTaskWrites> || ...);
+  }(list_tied_types<Problem>());
+}
+
+template <typename Problem>
+consteval bool declares_no_variable() {
+  return []<typename... Parts>(TypeList<Parts...>) {
+    return ((std::is_same_v<std::remove_cvref_t<Parts>, IgnoreTaskWrites> ||
+             std::is_same_v<std::remove_cvref_t<Parts>, IgnoreMathLibrary>) &&
+            ...);
+  }(list_tied_types<Problem>());
+}
+
 template <typename Problem, typename... Search>
 consteval StaticDeclaration get_static_declaration(std::type_identity<std::variant<Search...>> /*searches*/) {
-  if constexpr (requires(const Problem& problem) {
-                  { problem.get_derived_data() } -> std::same_as<std::tuple<>>;
-                }) {
+  if constexpr (declares_no_variable<Problem>()) {
     return StaticDeclaration::irrelevant;
   } else {
     return DeclaresDerivedData<Problem> || (has_search_declaration<Search>() && ...)

@@ -6,6 +6,7 @@
 
 #include <mutex>
 #include "lifeline/detail/object_types.hpp"
+#include "lifeline/detail/round_root.hpp"
 #include "lifeline/detail/search_traits.hpp"
 #include "lifeline/detail/worker_result.hpp"
 
@@ -29,12 +30,14 @@ class SearchBag : public WorkerBag {
   using Result = typename Search::Result;
   using Round = RoundOf<Search>;
 
-  /// `workers` is needed if the search has `make_worker`.
+  /// `workers` is needed if the search has `make_worker`. Without `root`, the bag calls `make_root` itself.
   SearchBag(const Search& search, std::shared_ptr<const Round> round,
             std::shared_ptr<const ResultIdentity<Result>> result_identity, WorkerService* service,
-            bool has_solution_file = false, const ThreadWorkers* workers = nullptr)
+            bool has_solution_file = false, const ThreadWorkers* workers = nullptr,
+            std::shared_ptr<RoundRoot<Search>> root = nullptr)
       : search_(&search),
         round_(std::move(round)),
+        root_(std::move(root)),
         service_(service),
         workers_(workers),
         has_solution_file_(has_solution_file),
@@ -50,7 +53,7 @@ class SearchBag : public WorkerBag {
       bound = std::min(bag_.size() == 0 ? BoundRank::infeasible : bound, read_chunk_bound(chunk));
     }
     if (chunk.empty()) {
-      bag_.merge(make_root_bag(*search_, *round_));
+      bag_.merge(root_ ? root_->take_bag() : make_root_bag(*search_, *round_));
       return;
     }
     const BytesView chunk_result = take_chunk_result(chunk);
@@ -410,6 +413,7 @@ class SearchBag : public WorkerBag {
 
   const Search* search_;
   std::shared_ptr<const Round> round_;
+  std::shared_ptr<RoundRoot<Search>> root_;
   WorkerService* service_;
   const ThreadWorkers* workers_;
   bool has_solution_file_;

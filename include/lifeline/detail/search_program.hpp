@@ -238,7 +238,11 @@ class SearchProgram final : public Program,
                             public ProgressReporter,
                             public std::enable_shared_from_this<SearchProgram<Problem>> {
  public:
-  explicit SearchProgram(ProblemRole role = ProblemRole::job) : role_(role) {}
+  explicit SearchProgram(ProblemRole role = ProblemRole::job) : role_(role) {
+    if (role == ProblemRole::job) {
+      note_undeclared_search(HasMakeSearch<Problem> && static_declaration == StaticDeclaration::absent);
+    }
+  }
 
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     Problem problem{};
@@ -450,7 +454,7 @@ class SearchProgram final : public Program,
             });
           }
           return make_search_bag(search, this->template get_round<Search>(phase), get_result_identity(),
-                                 service, !solution_path_.empty(), &workers_);
+                                 service, !solution_path_.empty(), &workers_, prepare_root(search, phase));
         },
         get_searches());
   }
@@ -458,6 +462,9 @@ class SearchProgram final : public Program,
  private:
   using Searches = SearchesOf<Problem>;
   using Result = typename std::variant_alternative_t<0, Searches>::Result;
+
+  static constexpr StaticDeclaration static_declaration =
+      get_static_declaration<Problem>(std::type_identity<Searches>());
 
   /// If true, the path of the solution file precedes the encoded problem.
   static constexpr bool emits_solutions = []<typename... Search>(std::variant<Search...>*) {
@@ -519,21 +526,57 @@ class SearchProgram final : public Program,
 
   void construct_and_hash_searches() const {
     auto problem = decode<Problem>(encoded_problem_.value().get_view());
-    constexpr StaticDeclaration declaration = get_static_declaration<Problem>(std::type_identity<Searches>());
-    note_static_declaration(declaration, role_);
+    if constexpr (ignores_task_writes<Problem>()) {
+      waive_task_write_check(role_);
+    }
     if constexpr (HasMakeSearch<Problem>) {
       problem_.emplace(std::move(problem));
       const auto construct = [this] {
         zero_stack(sizeof(Searches));
         call_make_search();
       };
-      call_with_static_check(construct, declaration, role_);
+      call_with_static_check(construct, [this] { make_only_root(); }, static_declaration, role_);
       reject_ignored_options();
       search_fingerprint_ = compute_search_fingerprint(*problem_);
     } else {
-      search_fingerprint_ = compute_search_fingerprint(std::get<0>(searches_.emplace(std::move(problem))));
+      searches_.emplace(std::move(problem));
+      make_only_root();
+      search_fingerprint_ = compute_search_fingerprint(std::get<0>(*searches_));
     }
     has_searches_.store(true, std::memory_order_release);
+  }
+
+  /// Without rounds, `make_root` completes the construction. So `combine` and `report` can read the static
+  /// variables that it sets, and the nodes compare the declared ones.
+  void make_only_root() const {
+    std::visit(
+        [&]<typename Search>(const Search& search) {
+          if constexpr (!HasSetUp<Search> && !HasNextRound<Search>) {
+            prepare_root(search, {});
+          }
+        },
+        *searches_);
+  }
+
+  /// Returns null if the bag should call `make_root` itself: instances must not use static variables, and an
+  /// interpreter has its own check.
+  template <typename Search>
+  std::shared_ptr<RoundRoot<Search>> prepare_root(const Search& search, const Phase& phase) const {
+    if (role_ != ProblemRole::job || requires { Problem::get_template_command(); }) {
+      return nullptr;
+    }
+    const std::scoped_lock lock(root_mutex_);
+    auto root = std::static_pointer_cast<RoundRoot<Search>>(root_);
+    if (phase.index < root_phase_.index && phase.execution_number < root_phase_.execution_number) {
+      return nullptr;  // The round has ended, and the tasks of a later one read the variables.
+    }
+    if (!root || phase.index != root_phase_.index || phase.input != root_phase_.input) {
+      root_ = root = std::make_shared<RoundRoot<Search>>(search, get_round<Search>(phase), root.get());
+      root_phase_ = phase;
+    }
+    root_phase_.execution_number = std::max(root_phase_.execution_number, phase.execution_number);
+    root->prepare_thread();
+    return root;
   }
 
   /// Throws InputError if the problem has BranchAndBoundOptions that are set, and its skeleton has none.
@@ -611,6 +654,9 @@ class SearchProgram final : public Program,
   mutable SharedBytes round_input_;
   mutable std::shared_ptr<const void> round_;
   mutable std::shared_ptr<const ResultIdentity<Result>> result_identity_;
+  mutable std::mutex root_mutex_;
+  mutable Phase root_phase_;
+  mutable std::shared_ptr<void> root_;  ///< A RoundRoot. It may point into the search.
 };
 
 /// Returns the type-erased program of `Problem`.

@@ -69,17 +69,6 @@ def test_hosts_job_resumes_with_an_accepted_build_on_every_machine(cluster, sear
         assert_exit_promise(second, "holds a job with a different program")
 
 
-@mark_known_issue("the check for undeclared writes to static variables needs the symbol table", True)
-def test_stripped_skeleton_without_derived_data_runs(cluster):
-    program = shutil.copy(BIN_DIRECTORY / "golomb_ruler", cluster.directory)
-    if HAS_TRIGGER:
-        subprocess.run(["strip", program], check=True)
-    process = cluster.run_process(program, "run", "--workers", 1, "--json", 6)
-    exit_code, stderr = process.get_exit_code(), process.read_stderr()
-    assert_promise(exit_code == 0, stderr, exit_code == 2 and "get_derived_data" in stderr)
-    assert read_printed_result(process)["optimum"] == 17
-
-
 @mark_known_issue("with a list, every disconnected Ising problem is solved in rounds", True)
 def test_small_disconnected_ising_instance_lists_its_ground_states(cluster):
     (cluster.directory / "sample.txt").write_text(f"4 3\n1 2 1\n2 3 1\n1 {3 if HAS_TRIGGER else 4} 1\n")

@@ -1,0 +1,29 @@
+// The checks of `make_search` that only the process which has parsed the arguments can make
+// (journal/state-outside-the-problem.md).
+#pragma once
+
+#include <cstdint>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// Those of `rand` and `random`, and of `drand48` and its relatives.
+enum class LibraryGenerator : std::uint8_t { random, rand48 };
+
+/// Precedes each call that seeds `generator` or draws from it. Thread-safe.
+void note_generator_call(LibraryGenerator generator, bool is_seed);
+
+/// Nodes run `main` up to the first call of `run_main`, so they have the state of the generators at that
+/// time.
+void mark_initial_generators();
+
+/// Constructs the search if `is_required`, or if one of the checks applies, and throws InputError if one
+/// fails. With `has_nodes`, the construction must not depend on the state that a parser or a later part of
+/// `main` has left in a generator. No other thread of the runtime may be running.
+void verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required);
+
+/// Whether the calling thread is inside verify_construction().
+bool is_verifying_construction();
+
+}  // namespace lifeline::detail
