@@ -4,14 +4,16 @@ include(GoogleTest)
 
 # lifeline_add_test(NAME SOURCES files... DEPENDS targets... [LABEL label] [TIMEOUT seconds] [PREFIX text])
 # defines a GoogleTest executable, with GoogleMock and RapidCheck, and registers each of its tests with CTest,
-# under its name after `text`. The label defaults to "unit" and the timeout to 120 s. RapidCheck's seed is fixed, so
-# that runs are reproducible.
+# under its name after `text`. The label defaults to "unit" and the timeout to 120 s, or to 900 s under a sanitizer.
+# RapidCheck's seed is fixed, so that runs are reproducible.
 function(lifeline_add_test name)
   cmake_parse_arguments(TEST "" "LABEL;TIMEOUT;PREFIX" "SOURCES;DEPENDS" ${ARGN})
   if(NOT TEST_LABEL)
     set(TEST_LABEL unit)
   endif()
-  if(NOT TEST_TIMEOUT)
+  if(NOT TEST_TIMEOUT AND LIFELINE_SANITIZERS)
+    set(TEST_TIMEOUT 900)  # TSan makes some tests 50 times slower.
+  elseif(NOT TEST_TIMEOUT)
     set(TEST_TIMEOUT 120)
   endif()
   add_executable(${name} ${TEST_SOURCES})

@@ -176,3 +176,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [The pages on the internals](internals-manual.md)
 - [Build and installation](build.md)
 - [CI filled its disk](ci-disk-space.md)
+- [CI keeps builds away from real nodes](ci-schedule.md)

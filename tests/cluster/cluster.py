@@ -8,11 +8,11 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from diagnostics import format_job, format_process
-from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, has_sanitizer, wait_until
+from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, HAS_SANITIZER, Document, Process, wait_until
 
 DIAGNOSTIC_STATUS_TIMEOUT_S = 5.0
 # The promise is 5 s. Under TSan, a result of 5 MB takes 2.2 s of CPU time instead of 0.1 s.
-DONE_LATENCY_LIMIT_S = 25.0 if has_sanitizer() else 5.0
+DONE_LATENCY_LIMIT_S = 25.0 if HAS_SANITIZER else 5.0
 NOTICE_S = 10.0
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
 

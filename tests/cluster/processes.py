@@ -14,18 +14,14 @@ from typing import Any, TypeVar
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("LIFELINE_BIN_DIR", REPOSITORY_DIRECTORY / "build/release/bin")).resolve()
-DEFAULT_TIMEOUT_S = 60.0
+CMAKE_CACHE_PATH = BIN_DIRECTORY.parent / "CMakeCache.txt"
+HAS_SANITIZER = CMAKE_CACHE_PATH.exists() and "SANITIZERS:STRING=\n" not in CMAKE_CACHE_PATH.read_text()
+DEFAULT_TIMEOUT_S = 180.0 if HAS_SANITIZER else 60.0
 POLL_INTERVAL_S = 0.02
 CPU_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25
 
 Document = dict[str, Any]
 Value = TypeVar("Value")
-
-
-def has_sanitizer() -> bool:
-    """Return whether the programs in BIN_DIRECTORY belong to a sanitizer build."""
-    cache_path = BIN_DIRECTORY.parent / "CMakeCache.txt"
-    return cache_path.exists() and "LIFELINE_SANITIZERS:STRING=\n" not in cache_path.read_text()
 
 
 def wait_until(
