@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "os/descendants.hpp"
+#include "os/import_redirection.hpp"
 #include "os/system.hpp"
 #include "processes/remote_access.hpp"
 #include "program/single_thread.hpp"
@@ -22,11 +23,15 @@ class WorkerServer {
   /// Throws ChannelClosed at the end.
   void serve_requests(std::optional<std::uint64_t> search_fingerprint, std::atomic<bool>& is_busy) {
     const UserCodeScope scope(origin_);
+    const bool is_interpreted = !program_->get_template_command().empty();
     while (true) {
       is_busy = false;
       const auto request = connection_->get_channel().receive_message<WorkerRequest>();
       is_busy = true;
       reap_orphans(get_monotonic_time());
+      if (is_interpreted) {
+        redirect_signal_functions();
+      }
       ChildMessage::Content reply;
       try {
         require_search(search_fingerprint);

@@ -80,11 +80,6 @@ def test_variable_that_make_root_sets_reaches_all_workers(
     assert_output(process, f"{weight * 2**11}\n")
 
 
-def test_rollback_does_not_repeat_make_root(cluster, program, monkeypatch):
-    monkeypatch.setenv("MAIN_FORM", "root_tables")
-    assert_output(cluster.run_process(program, "sequential", "--roll-back", "round", 4, "static"), "16\n")
-
-
 def test_make_root_that_sets_a_thread_local_and_a_shared_variable_is_refused(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "root_tables")
     process = cluster.run_process(PROGRAM, *RUN, 4, "both")

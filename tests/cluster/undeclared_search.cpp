@@ -1,5 +1,6 @@
 // A skeleton without `get_derived_data`, whose `make_search` reads the file `weight` into a variable.
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -78,8 +79,53 @@ struct WeightSum {
   }
 };
 
+/// Adds the length of a table for each of the 511 states of a tree with moves.
+struct TableLengthSum {
+  using State = int;  ///< The depth.
+  using Move = int;
+  using Result = std::int64_t;
+
+  bool is_appending = false;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add_flag("--append", "`make_root` fills the table, instead of `make_search`", is_appending);
+  }
+
+  static std::atomic<int>& get_length() {
+    static std::atomic<int> length = 0;
+    return length;
+  }
+
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+
+  [[nodiscard]] auto make_search() const {
+    get_length() = is_appending ? 0 : 1;
+    return lifeline::Enumeration(*this);
+  }
+
+  [[nodiscard]] State make_root() const {
+    get_length() += is_appending ? 1 : 0;
+    return 0;
+  }
+
+  static int make_cursor(const State& depth) { return depth < 8 ? 2 : 0; }
+  static bool make_next_move(const State& /*depth*/, int& cursor, Move& move) {
+    return (move = cursor--) > 0;
+  }
+  static void apply_move(State& depth, const Move& /*move*/) { ++depth; }
+  static void undo_move(State& depth, const Move& /*move*/) { --depth; }
+
+  static void visit(const State& /*depth*/, Result& result) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    result += get_length();
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::filesystem::exists("moves")) {
+    return lifeline::run_main<TableLengthSum>(argc, argv);
+  }
   return lifeline::run_main<WeightSum>(argc, argv);
 }

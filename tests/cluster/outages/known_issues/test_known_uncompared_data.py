@@ -1,6 +1,12 @@
 """Data of a node that differs from the job's, and that no fingerprint covers."""
 
+import shutil
+import subprocess
+
+import pytest
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+
+from processes import BIN_DIRECTORY
 
 
 def wait_for_result_or_refusal(cluster, node):
@@ -38,3 +44,28 @@ def test_static_variable_that_set_up_code_sets_reaches_all_nodes(cluster, monkey
     if "static variable" not in process.read_stderr():
         result = int(process.read_stdout())
         assert_promise(result == 6 * 2**11, f"the result is {result}", result < 6 * 2**11)
+
+
+@mark_known_issue("each worker of a space with moves calls `make_root`", is_deterministic=False)
+def test_make_root_of_a_space_with_moves_fills_its_table_once(cluster):
+    (cluster.directory / "moves").touch()
+    arguments = ["--append"] if HAS_TRIGGER else []
+    process = cluster.run_process("undeclared-search", "run", "--workers", 4, *arguments)
+    if "static variable" not in process.read_stderr():
+        result = int(process.read_stdout())
+        assert_promise(result == 511, f"the result is {result}", result > 511)
+
+
+@mark_known_issue("these checks need the names of the variables", is_deterministic=True)
+@pytest.mark.parametrize(
+    ("form", "arguments"), [("root_tables", ["thread_local"]), ("", ["--storage", "storage"])]
+)
+def test_stripped_program_gets_its_variables_or_is_refused(cluster, monkeypatch, form, arguments):
+    monkeypatch.setenv("MAIN_FORM", form)
+    (cluster.directory / "storage").write_text("initializer")
+    program = shutil.copy(BIN_DIRECTORY / "ported-search", cluster.directory)
+    if HAS_TRIGGER:
+        subprocess.run(["strip", program], check=True)
+    process = cluster.run_process(program, "run", "--workers", 1, 4, *arguments)
+    if "has changed in a parser" not in process.read_stderr():
+        assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
