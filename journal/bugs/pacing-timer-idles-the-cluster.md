@@ -10,4 +10,4 @@
 
 **Cost.** Each sender can have one burst in the queue of a hot spot. The message header grew by 9 bytes.
 
-**Test.** `RelayedClosure.ContinuesAsSoonAsASlowNodeHasRecovered`, whose 49 nodes were all idle for 1.8 s (**simulated**), and `BulkTraffic.HotSpotGetsOneBurstForEachAcknowledgement`.
+**Test.** `RelayedClosure.ContinuesAsSoonAsASlowNodeHasRecovered`, whose 48 nodes were all idle for 1.8 s (**simulated**), and `BulkTraffic.HotSpotGetsOneBurstForEachAcknowledgement`.

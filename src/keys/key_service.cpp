@@ -17,6 +17,9 @@ constexpr std::size_t min_missing_chunk_count = 8;
 constexpr std::size_t chunks_per_worker = 4;
 constexpr std::size_t max_local_outbox_size = 48;
 
+constexpr Duration max_insertion_interval = std::chrono::milliseconds(20);
+constexpr std::size_t min_ungrouped_bytes = piece_bytes;
+
 constexpr Duration saturated_delivery_time = std::chrono::milliseconds(125);
 
 /// Visits each server once, beginning after `last_active`, which becomes the last one for which `visit`
@@ -111,11 +114,26 @@ void KeyService::poll(Report& report) {
     context_.trace_branch("keys_yield_to_handover");
     return;
   }
-  for (auto& [id, server] : servers_) {
-    server.poll();
-  }
+  poll_servers();
   send_receipts();
   release_tasks();
+}
+
+/// Group commit. The partitions of a node have the same backups, so entries that start together share their
+/// packets. In a large job, blocks arrive from so many senders that each would otherwise have its own.
+void KeyService::poll_servers() {
+  const Time now = context_.get_time();
+  bool has_inserted = false;
+  for (auto& [id, server] : servers_) {
+    has_inserted |= server.poll(now >= insertion_time_ || server.get_open_bytes() >= min_ungrouped_bytes);
+    if (server.has_queued_blocks() && now < insertion_time_) {
+      context_.wake_at(insertion_time_);
+    }
+  }
+  if (has_inserted && now >= insertion_time_ && context_.uses_group_commit()) {
+    insertion_time_ =
+        now + std::min(4 * messenger_.get_flow_control().get_delivery_time(), max_insertion_interval);
+  }
 }
 
 bool KeyService::is_paused() const {

@@ -39,6 +39,7 @@ class KeyService final : public SpawnTracker {
   void on_key_data(const Sender& sender, KeyData data);
   void receive_batches(NodeId sender, KeyData data);
   [[nodiscard]] bool is_paused() const;
+  void poll_servers();
   void send_receipts();
   void release_tasks();
 
@@ -51,6 +52,7 @@ class KeyService final : public SpawnTracker {
   /// One receipt answers a whole message. If one of its partitions stalls, the answer to a probe counts the
   /// others.
   std::set<NodeId> senders_due_receipts_;
+  Time insertion_time_{};  ///< The earliest start of the next group of small insertions.
   bool has_unavailable_partition_ = false;
   bool is_supplied_ = false;  ///< Whether the workers needed no further release in the latest poll.
   std::set<NodeId> priority_copy_nodes_;

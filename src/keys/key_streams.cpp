@@ -155,7 +155,8 @@ void KeyStreams::send_blocks(NodeId primary) {
 void KeyStreams::send_probes() {
   std::map<NodeId, KeyData> probes;
   for (auto& [partition, stream] : streams_) {
-    if (stream.window.is_commit_probe_due(context_, messenger_.get_flow_control(),
+    if (stream.count_sent_blocks() > 0 &&
+        stream.window.is_commit_probe_due(context_, messenger_.get_flow_control(),
                                           messenger_.choose_first_hop(stream.primary))) {
       probes[stream.primary].batches.push_back(
           {.stream = stream.id, .position = stream.window.record_send(context_, 0)});

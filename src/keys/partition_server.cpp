@@ -59,26 +59,31 @@ bool PartitionServer::can_append() const {
   return primary_.is_serving() && !primary_.is_congested();
 }
 
-void PartitionServer::poll() {
+bool PartitionServer::poll(bool may_insert) {
   if (!can_append()) {
-    return process_commits();
+    process_commits();
+    return false;
   }
   if (!index_ && get_key_machine(primary_).has_unfiltered_keys()) {
     if (primary_.is_fully_committed()) {
       context_.trace_branch("split_keys_filtered");
       submit_command({});
     }
-    return process_commits();
+    process_commits();
+    return false;
   }
   if (!index_) {
     restore_index();
   }
   strand_.run_completions();
   process_commits();
-  while (!queued_blocks_.empty() && open_insertion_count_ < max_open_insertion_count) {
+  bool has_started = false;
+  while (may_insert && !queued_blocks_.empty() && open_insertion_count_ < max_open_insertion_count) {
     start_insertion();
     process_commits();
+    has_started = true;
   }
+  return has_started;
 }
 
 // R45: the primary has adopted the longest log, so the index has every key that any replica can commit.

@@ -42,7 +42,11 @@ class PartitionServer {
   std::optional<KeyStreamReceipt> take_receipt(NodeId sender);
 
   void remove_departed_senders(const View& view);
-  void poll();
+
+  /// Starts insertions only if `may_insert`. Returns whether it has.
+  bool poll(bool may_insert);
+
+  [[nodiscard]] bool has_queued_blocks() const { return !queued_blocks_.empty(); }
 
   /// Whether a task is pending, and fewer than `max_outbox_size` releases are unacknowledged.
   [[nodiscard]] bool can_release(std::size_t max_outbox_size) const;

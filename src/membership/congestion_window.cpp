@@ -15,8 +15,12 @@ constexpr Duration min_timeout = std::chrono::milliseconds(60);
 constexpr Duration max_timeout = std::chrono::milliseconds(400);
 constexpr Duration target_delay = std::chrono::milliseconds(40);
 
+/// The delay that a smaller window can shorten. An acknowledgement also waits behind the traffic toward this
+/// node, which only the peers control. The lower limit bounds the error of drifting clocks.
 Duration get_queueing_delay(const CongestionWindow::Sample& sample) {
-  return sample.round_trip - sample.thread_delay - sample.min_round_trip;
+  const Duration delay =
+      std::max(sample.round_trip - sample.thread_delay - sample.min_round_trip, Duration{});
+  return std::clamp(2 * sample.forward_delay, delay / 8, delay);
 }
 
 }  // namespace

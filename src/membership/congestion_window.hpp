@@ -14,6 +14,7 @@ class CongestionWindow {
   struct Sample {
     Duration round_trip{};      ///< Without the time for which the peer has held the acknowledgement.
     Duration thread_delay{};    ///< The part of `round_trip` that the two threads have caused.
+    Duration forward_delay{};   ///< How much longer than without a queue the way to the peer has taken.
     Duration min_round_trip{};  ///< Of the earlier samples of this peer, or Duration::max().
     std::size_t acknowledged_cost = 0;
     std::size_t total_cost = 0;  ///< In transit, including `acknowledged_cost`.

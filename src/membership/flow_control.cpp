@@ -25,6 +25,13 @@ constexpr std::size_t max_queue_bytes = std::size_t{256} << 20U;
 constexpr int round_trips_per_bundle = 3;
 constexpr Duration max_bundle_interval = std::chrono::milliseconds(100);
 
+/// A peer is slow once its queue has exceeded this, plus four usual round trips, for `min_slow_duration`,
+/// which one stall does not cause. Each change of a route can reorder messages, so it then stays slow for a
+/// while.
+constexpr Duration min_slow_delay = std::chrono::milliseconds(15);
+constexpr Duration min_slow_duration = std::chrono::milliseconds(100);
+constexpr Duration slow_hold_time = std::chrono::seconds(2);
+
 /// For this long after a full packet, a receiver measures the delay of its thread.
 constexpr Duration delay_measurement_time = std::chrono::milliseconds(250);
 
@@ -78,6 +85,10 @@ bool is_repetition(const OutgoingMessage& first, const OutgoingMessage& second) 
   return first.header.type == second.header.type && first.header.epoch == second.header.epoch &&
          std::ranges::equal(first.splices, second.splices, {}, get_address, get_address) &&
          BytesView(first.bytes).substr(header_size) == BytesView(second.bytes).substr(header_size);
+}
+
+std::uint32_t to_header_time(Time time) {
+  return static_cast<std::uint32_t>(std::chrono::duration_cast<std::chrono::microseconds>(time).count());
 }
 
 std::uint32_t to_header_microseconds(Duration duration) {
@@ -166,6 +177,11 @@ bool FlowControl::is_silent(NodeId node) const {
   const Link* link = find_link(node, {});
   return link != nullptr && !link->bursts.empty() &&
          context_.get_time() - link->bursts.front().send_time >= context_.get_settings().lease / 4;
+}
+
+bool FlowControl::is_slow(NodeId node) const {
+  const Link* link = find_link(node, {});
+  return link != nullptr && context_.get_time() < link->slow_end_time;
 }
 
 /// Whether `message` waits for the window. A small call blocks a task or a wave, so it waits only to keep the
@@ -391,6 +407,7 @@ void FlowControl::send_with_acknowledgement(Link& link, const Address& address, 
     message.header.flow_acknowledgement = link.received_sequence;
     message.header.flow_hold_us = to_header_microseconds(now - link.receive_time);
     message.header.flow_read_delay_us = to_header_microseconds(link.read_delay);
+    message.header.flow_read_time_us = to_header_time(link.receive_time);
     link.acknowledgement_time = never;
   }
   write_count_ += std::exchange(link.write_time, now) != now ? 1 : 0;
@@ -460,6 +477,32 @@ bool FlowControl::record_acknowledgement(Link& link, const MessageHeader& header
   return true;
 }
 
+/// The result lies between 0 and the excess of `round_trip`, so each short round trip corrects the offset of
+/// the clocks. A process without a node id reports no time.
+Duration FlowControl::measure_forward_delay(Link& link, const Burst& burst, Duration round_trip,
+                                            const MessageHeader& header) {
+  const Duration max_delay = round_trip - std::min(round_trip, link.min_round_trip);
+  if (link.node == NodeId::none) {
+    return max_delay;
+  }
+  const std::uint32_t difference_us = header.flow_read_time_us - to_header_time(burst.send_time);
+  const Duration delay = std::clamp<Duration>(
+      std::chrono::microseconds(static_cast<std::int32_t>(difference_us - link.clock_offset_us)), {},
+      max_delay);
+  link.clock_offset_us = difference_us - to_header_microseconds(delay);
+  return delay;
+}
+
+void FlowControl::update_slowness(Link& link, const Burst& burst, Duration round_trip) const {
+  const Time now = context_.get_time();
+  const bool is_slow_sample =
+      round_trip - link.min_round_trip > min_slow_delay + (4 * budget_.get_round_trip());
+  link.slow_start_time = is_slow_sample ? std::min(link.slow_start_time, now) : never;
+  if (is_slow_sample && burst.send_time - link.slow_start_time >= min_slow_duration) {
+    link.slow_end_time = now + slow_hold_time;
+  }
+}
+
 void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost, const MessageHeader& header) {
   const Time now = context_.get_time();
   const Time end_time = std::max(now - std::chrono::microseconds(header.flow_hold_us), burst.send_time);
@@ -467,6 +510,7 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost, c
       .round_trip = end_time - burst.send_time,
       .thread_delay = delay_meter_.get_total_delay(now) - burst.thread_delay +
                       std::chrono::microseconds(header.flow_read_delay_us),
+      .forward_delay = measure_forward_delay(link, burst, end_time - burst.send_time, header),
       .min_round_trip = link.min_round_trip,
       .acknowledged_cost = cost,
       .total_cost = total_cost_,
@@ -478,6 +522,7 @@ void FlowControl::add_sample(Link& link, const Burst& burst, std::size_t cost, c
   link.is_hot_spot = window_.is_hot_spot(sample);
   link.last_round_trip = sample.round_trip;
   link.min_round_trip = std::min(link.min_round_trip, sample.round_trip);
+  update_slowness(link, burst, sample.round_trip);
   window_.add_sample(sample);
   budget_.add_sample(sample.round_trip, link.min_round_trip);
 }

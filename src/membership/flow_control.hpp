@@ -89,6 +89,9 @@ class FlowControl {
   /// Whether a burst for `node` has been unacknowledged for a quarter of a lease.
   [[nodiscard]] bool is_silent(NodeId node) const;
 
+  /// Whether the round trips to `node` have lately been several times as long as those to the other peers.
+  [[nodiscard]] bool is_slow(NodeId node) const;
+
   /// Whether some message waits for the window.
   [[nodiscard]] bool is_congested() const { return !all_to_all_links_.empty() || !direct_links_.empty(); }
 
@@ -153,12 +156,16 @@ class FlowControl {
     std::size_t cost = 0;      ///< Of `bursts`.
     Duration min_round_trip = Duration::max();
     Duration last_round_trip{};
+    /// The peer's clock at the arrival of a burst without a queue, minus this node's at its departure.
+    std::uint32_t clock_offset_us = 0;
     /// Its first burst is overdue. `cost` then does not count toward the window, and has a limit of its own,
     /// so a silent or slow peer delays only its own messages.
     bool is_late = false;
     Time probe_time = never;  ///< Of the latest probe since the latest acknowledgement.
     /// The latest acknowledgement has shown a long queue. All-to-all traffic then has one burst in transit.
     bool is_hot_spot = false;
+    Time slow_start_time = never;  ///< Of the first sample since which all have been slow.
+    Time slow_end_time{};          ///< Of is_slow().
 
     std::uint64_t received_sequence = 0;
     Time receive_time{};                ///< Of the message with `received_sequence`.
@@ -188,6 +195,9 @@ class FlowControl {
   void send_with_acknowledgement(Link& link, const Address& address, OutgoingMessage message);
   void record_arrival(Link& link, const MessageHeader& header, std::size_t body_size);
   bool record_acknowledgement(Link& link, const MessageHeader& header);
+  static Duration measure_forward_delay(Link& link, const Burst& burst, Duration round_trip,
+                                        const MessageHeader& header);
+  void update_slowness(Link& link, const Burst& burst, Duration round_trip) const;
   void add_sample(Link& link, const Burst& burst, std::size_t cost, const MessageHeader& header);
   [[nodiscard]] bool is_overdue(const Link& link) const;
   [[nodiscard]] Duration get_check_interval() const;

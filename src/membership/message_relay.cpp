@@ -40,6 +40,14 @@ std::size_t MessageRelay::get_position(NodeId node) {
   return entry != positions_.end() ? entry->second : to_number(node) % slots.size();
 }
 
+/// Every origin has messages in each relay of its row, so the slowest of them would delay all its work.
+bool MessageRelay::is_loaded(NodeId relay) {
+  const View& view = context_.get_view();
+  const Member* coordinator = view.find_member(view.voters.front());
+  return messenger_.get_flow_control().is_slow(relay) ||
+         (coordinator != nullptr && coordinator->process.host == view.find_member(relay)->process.host);
+}
+
 NodeId MessageRelay::choose_first_hop(NodeId destination) {
   const std::vector<NodeId>& slots = context_.get_view().slots;
   if (slots.empty()) {
@@ -49,6 +57,7 @@ NodeId MessageRelay::choose_first_hop(NodeId destination) {
   const std::size_t column_mask = (std::size_t{1} << (std::bit_width(slots.size()) / 2)) - 1;
   const std::size_t origin = get_position(context_.get_self());
   const std::size_t target = get_position(destination);
+  NodeId hop = destination;
   for (const std::size_t corner :
        {(origin & ~column_mask) | (target & column_mask), (target & ~column_mask) | (origin & column_mask)}) {
     if (corner >= slots.size()) {
@@ -57,12 +66,15 @@ NodeId MessageRelay::choose_first_hop(NodeId destination) {
     if (slots[corner] == context_.get_self()) {
       break;
     }
-    if (!messenger_.get_flow_control().is_silent(slots[corner])) {
+    if (messenger_.get_flow_control().is_silent(slots[corner])) {
+      context_.trace_branch("silent_relay_bypassed");
+    } else if (!is_loaded(slots[corner])) {
       return slots[corner];
+    } else if (hop == destination) {
+      hop = slots[corner];
     }
-    context_.trace_branch("silent_relay_bypassed");
   }
-  return destination;
+  return hop;
 }
 
 bool MessageRelay::has_capacity(NodeId hop) const {

@@ -37,6 +37,7 @@ class MessageRelay {
   void send_message(NodeId destination, MessageType type, Bytes body);
 
   /// Returns the relay for `destination`, or `destination` itself if it needs none or both are silent.
+  /// Of two relays, it avoids one that is slow, or shares its host with the coordinator.
   [[nodiscard]] NodeId choose_first_hop(NodeId destination);
 
   /// Whether less than one bundle waits for `hop`.
@@ -52,6 +53,7 @@ class MessageRelay {
   };
 
   [[nodiscard]] std::size_t get_position(NodeId node);
+  [[nodiscard]] bool is_loaded(NodeId relay);
   void on_bundle(const Sender& sender, RelayBundle bundle);
   void queue_message(NodeId hop, RelayedMessage message);
   void send_bundle(NodeId hop, Outbox& outbox);

@@ -24,6 +24,10 @@ void PacketBudget::add_sample(Duration round_trip, Duration min_round_trip) {
   interval_ = std::clamp(target, interval_ * 3 / 4, (interval_ * 9 / 8) + min_increase);
 }
 
+Duration PacketBudget::get_round_trip() const {
+  return packets_per_round_trip * interval_;
+}
+
 Time PacketBudget::get_next_time() const {
   const double excess_count = std::max(missing_token_count_ + 1 - max_token_count, 0.0);
   return last_packet_time_ + std::chrono::ceil<Duration>(excess_count * interval_);

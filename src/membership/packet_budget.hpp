@@ -17,8 +17,8 @@ class PacketBudget {
 
   void count_packet(Time now);
 
-  /// The time per packet at the current rate.
-  [[nodiscard]] Duration get_interval() const { return interval_; }
+  /// The round trip from which the current rate follows.
+  [[nodiscard]] Duration get_round_trip() const;
 
  private:
   Duration interval_{};

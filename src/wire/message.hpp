@@ -111,6 +111,7 @@ struct MessageHeader {
   std::uint64_t flow_acknowledgement = 0;  ///< The highest `flow_sequence` received from the recipient, or 0.
   std::uint32_t flow_hold_us = 0;          ///< Since the sender has read the acknowledged message.
   std::uint32_t flow_read_delay_us = 0;    ///< The lateness of the sender's thread when it did so.
+  std::uint32_t flow_read_time_us = 0;     ///< Its clock at that time, modulo 2^32.
   bool allows_lazy_acknowledgement = false;  ///< The sender's window does not wait for the acknowledgement.
 };
 

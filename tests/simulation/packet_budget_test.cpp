@@ -1,4 +1,5 @@
-// In a large job, no sender waits for a timer once its peer has capacity.
+// In a large job, no sender waits for a timer once its peer has capacity, and loaded relays are bypassed.
+#include "membership/message_relay.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -7,7 +8,7 @@ namespace {
 /// It has no ShardChecker, which is too slow for the partitions of this many nodes.
 class RelayedClosure : public testing::TestWithParam<std::uint64_t> {
  protected:
-  static constexpr std::uint32_t node_count = 49;
+  static constexpr std::uint32_t node_count = 48;  ///< They fill the rows of the grid.
 
   Cluster& get_cluster() { return simulation_.value().get_cluster(); }
 
@@ -40,6 +41,24 @@ class RelayedClosure : public testing::TestWithParam<std::uint64_t> {
     return longest_time;
   }
 
+  /// Returns the messages that `process` relays for others during `duration`, divided by the mean of all
+  /// nodes.
+  double measure_relayed_share(const Process& process, Duration duration) {
+    const auto counts = std::make_shared<std::array<double, 2>>();
+    get_cluster().get_network().add_interceptor([counts, id = process.get_id()](const Packet& packet) {
+      for (const RelayedMessage& message :
+           read_message<RelayBundle>(packet).value_or(RelayBundle{}).messages) {
+        if (const NodeId sender = read_header(packet).sender; sender != message.origin) {
+          counts->front() += sender == id ? 1 : 0;
+          ++counts->back();
+        }
+      }
+    });
+    get_cluster().run_for(duration);
+    EXPECT_GT(counts->back(), 1000);
+    return counts->front() * node_count / counts->back();
+  }
+
   void expect_exact_result() {
     EXPECT_EQ(simulation_.value().finish_run(), RunStatus::finished);
     for (const Process& process : get_cluster().get_processes()) {
@@ -64,6 +83,29 @@ TEST_P(RelayedClosure, ContinuesAsSoonAsASlowNodeHasRecovered) {
       });
   get_cluster().run_for(recovery_time - get_cluster().get_time());
   EXPECT_LT(to_seconds(measure_longest_idle_time()), 0.5);
+  expect_exact_result();
+}
+
+TEST_P(RelayedClosure, BypassesASlowRelay) {
+  start_closure();
+  get_cluster().run_for(500ms);
+  const Process& relay = get_cluster().get_process(get_cluster().get_latest_view().slots.at(20));
+  get_cluster().get_network().add_interceptor([endpoint = relay.get_endpoint()](Packet& packet) {
+    if (packet.destination == endpoint && packet.get_type() == MessageType::relay_bundle) {
+      packet.extra_delay = 50ms;
+    }
+  });
+  get_cluster().run_for(700ms);
+  EXPECT_LT(measure_relayed_share(relay, 1s), 0.2);
+  expect_exact_result();
+}
+
+TEST_P(RelayedClosure, BypassesTheCoordinator) {
+  start_closure();
+  get_cluster().run_for(500ms);
+  EXPECT_LT(
+      measure_relayed_share(get_cluster().get_process(get_cluster().get_latest_view().voters.front()), 1s),
+      0.2);
   expect_exact_result();
 }
 

@@ -340,8 +340,11 @@ TEST_P(PartialPartition, AllNodesLeaveBesideARelayOnSlowLinks) {
     const std::optional<NodeExit>& exit = process->get_history().exit;
     return !exit || exit->reason != ExitReason::left;
   };
-  excuse_known_symptom(is_saved,
-                       get_view().are_all_leaving() && std::ranges::any_of(reclaimed_nodes_, is_late),
+  // An evicted leaver that returns without a replica is a staying member until its report arrives (R152).
+  const bool have_all_notices = std::ranges::all_of(get_view().members, [](const Member& member) {
+    return member.is_leaving || member.process.has_notice;
+  });
+  excuse_known_symptom(is_saved, have_all_notices && std::ranges::any_of(reclaimed_nodes_, is_late),
                        "the copies to the only relay and the final snapshot miss the notice");
 }
 

@@ -53,7 +53,9 @@ class BulkTraffic : public RecordingMember {
     return count;
   }
 
-  void acknowledge_keys(NodeId peer, MessageHeader header = {}) {
+  void acknowledge_keys(NodeId peer, MessageHeader header = {}, Duration return_time = 0ms) {
+    header.flow_read_time_us =
+        static_cast<std::uint32_t>((1h + get_context().get_time() - return_time) / 1us);
     header.sender = peer;
     header.flow_acknowledgement = received_counts_[peer];
     get_flow_control().on_header({}, header);
@@ -61,7 +63,8 @@ class BulkTraffic : public RecordingMember {
 
   /// Keeps a backlog for all peers on a fast link. After a first round trip of 1 ms, `pass_time` takes the
   /// time of each further one, and its acknowledgements have `header`. Returns as run_round_trips().
-  std::size_t run_delayed_round_trips(const std::function<void()>& pass_time, const MessageHeader& header) {
+  std::size_t run_delayed_round_trips(const std::function<void()>& pass_time, const MessageHeader& header,
+                                      Duration return_time = 0ms) {
     std::size_t count = 0;
     for (const NodeId peer : peers) {
       send_keys(peer, 1, 8);
@@ -75,7 +78,7 @@ class BulkTraffic : public RecordingMember {
       count = receive_keys(peers[0]);
       send_keys(peers[0], count);
       pass_time();
-      acknowledge_keys(peers[0], header);
+      acknowledge_keys(peers[0], header, return_time);
     }
     return count;
   }
@@ -180,6 +183,10 @@ TEST_F(BulkTraffic, DelayOfThePeersThreadDoesNotShrinkTheWindow) {
   EXPECT_GE(run_delayed_round_trips([this] { wait_for(55ms); },
                                     {.flow_hold_us = 10'000, .flow_read_delay_us = 40'000}),
             60U);
+}
+
+TEST_F(BulkTraffic, DelayOfTheAcknowledgementsDoesNotShrinkTheWindow) {
+  EXPECT_GE(run_delayed_round_trips([this] { wait_for(55ms); }, {}, 54ms), 60U);
 }
 
 TEST_F(BulkTraffic, DelayInTheNetworkShrinksTheWindow) {
