@@ -41,6 +41,7 @@ class CMakeBuild(build_ext):  # type: ignore[misc]
         shutil.copytree(
             build_directory / "python/lifeline",
             Path(self.get_ext_fullpath("lifeline._native")).parent,
+            ignore=shutil.ignore_patterns("__pycache__"),
             dirs_exist_ok=True,
         )
 

@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Python binding](python.md)
 - [Changes to imported Python modules](module-state.md)
 - [Comparing a Python search with its caller](caller-comparison.md)
+- [Checks that hold for every Python task](python-every-task.md)
 - [The identity of a Python job](python-job-identity.md)
 
 ## Skeletons and solvers

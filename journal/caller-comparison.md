@@ -42,4 +42,4 @@ thread counts to 1. The child's inherited descriptors are made unusable, since a
 At a load average of 45, a run of one task took 0.46 to 0.58 s instead of 0.31 to 0.42 s, and one of 32,767 tasks 0.52 to 0.66 s instead of 0.32 to 0.46 s. With pymatgen, NetworkX and Numba it adds 0.5 to 1.7 s, for the imports
 and the compilation. Tasks with side effects now also repeat in a run without faults.
 
-It is a sample. State that only late tasks read is still missed, and remains a known issue.
+It is a sample. State that only late tasks read is still missed, and remains a known issue. Two of its checks [now cover every task](python-every-task.md).

@@ -40,7 +40,7 @@ More fragments will not find those. They have directed tests.
 
 **Fresh seeds.** The goal was 2,000, and a saturated machine allowed 509. The last 419 (from 5000) ran after these fixes, with the Python files of 157a528b on the native module of a089f2f1: 322 were exact, 94 refused as expected, and 3 wrong.
 Two of those had the wrong expectation about `__self__` that is listed below. The third is an open bug of a known kind: after `numpy.seterr(divide="raise")` in the script, a `Decision` reads that state only for its witness, and the comparison with the caller covers only the first tasks.
-`test_state_that_only_a_late_task_reads_is_refused` is its expected failure. Refusing every changed error mode would refuse the common `seterr(all="ignore")`. Sending the mode to the workers was not tried.
+Refusing every changed error mode would refuse the common `seterr(all="ignore")`. The workers [now get the mode](bugs/python-nodes-lack-error-modes.md).
 
 ## Wrong expectations of the generator
 

@@ -13,6 +13,7 @@ Python_add_library(python_native MODULE WITH_SOABI
   native/integer_maximization.cpp
   native/integer_minimization.cpp
   native/job_state.cpp
+  native/loaded_files.cpp
   native/module.cpp
   native/object_parts.cpp
   native/objects.cpp
@@ -49,6 +50,14 @@ file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/lifeline 
 foreach(name IN LISTS names)
   lifeline_copy_to_package(${CMAKE_CURRENT_SOURCE_DIR}/lifeline/${name} ${name})
 endforeach()
+# Each process of a job imports the package. Where Python writes no bytecode, it would also compile it.
+set(stamp_path ${CMAKE_CURRENT_BINARY_DIR}/bytecode.stamp)
+list(TRANSFORM names PREPEND ${package_directory}/ OUTPUT_VARIABLE paths)
+add_custom_command(OUTPUT ${stamp_path}
+                   COMMAND Python::Interpreter -m compileall -f -q -l ${package_directory}
+                   COMMAND ${CMAKE_COMMAND} -E touch ${stamp_path}
+                   DEPENDS ${paths} VERBATIM)
+target_sources(python PRIVATE ${stamp_path})
 foreach(program lifeline lifeline-clique lifeline-ising lifeline-knapsack)
   lifeline_copy_to_package($<TARGET_FILE:${program}> bin/${program})
 endforeach()

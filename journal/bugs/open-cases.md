@@ -12,8 +12,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | Eight or more worker processes of a node run equal tasks, and each is killed once. The healthy job fails with `task_crashed`. | `CrashHistory::make_key` identifies a chunk by the hash of its bytes, so equal chunks share a counter. | `test_one_kill_of_each_worker_does_not_fail_equal_tasks` |
 | A worker process gets SIGTERM and its node does not, and an instance then throws in that process. The exception fails the whole job, instead of its instance. | `InstanceBag::is_node_stopping` reads the signal flags of its own process, which stay set in a worker. | `test_exception_in_a_terminated_worker_fails_only_its_instance` |
 | An instance throws `std::bad_alloc`. The whole job fails, also after `lifeline restart`. | `format_failed_line` rethrows it as a fault of the node, and `Worker::run_assignment` then fails the job. | `test_failed_allocation_fails_only_its_instance` |
-| A module's file changes during a Python job, and the parent of one node's workers is then killed. The job fails with "cannot load the search", although the other nodes are healthy. | The `InputError` of the restarted template process reaches `Worker::run_assignment`, which takes it for a task's. | `test_node_that_cannot_reload_the_search_does_not_fail_the_job` |
-| A Python task prints a letter outside ASCII, and the standard output is not UTF-8. `run` stops the job, and raises `UnicodeEncodeError`. | `_foreground.py` decodes the nodes' output as UTF-8, although they inherit the caller's encoding. | `test_task_may_print_a_letter_of_the_callers_encoding` |
 | Tasks in worker processes block on shared objects, under a limit of memory or of process ids. Each spare thread forks a process that calls `make_worker`, so processes are killed, or the job fails. The test covers only the memory. | `WorkerThreads::start_spare_thread` counts only the memory and the threads of the node's own process. | `test_spare_worker_processes_stay_within_the_memory_limit` |
 | One task emits about 200 million solutions. One healthy node after another is evicted, and the job does not end. | `ProgressSplitter` does not stage solutions in pieces, so the network thread encodes them as one log entry. | `test_task_with_very_many_solutions_evicts_no_node` (heavy) |
 | A task spawns several tasks of about half the size limit each. One healthy node after another is evicted, and the job does not end. | In one poll, `Victim::serve_thieves` takes a chunk for every waiting thief, and each is encoded three times. | `test_several_tasks_within_the_size_limit_evict_no_node` (heavy) |
@@ -29,7 +27,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | `printf %q` writes a file name outside ASCII into an instance file, in the C locale. The job exits 2, because it finds no such file. | `take_word` does not know the quoting `$'...'`. | `test_documented_instance_loop_accepts_a_file_name_outside_ascii` |
 | The file system has no hard links between directories, like BeeGFS before 7.4. About every third snapshot of a job with large unchanged objects fails. | `link_base_files` links from an earlier snapshot's directory, and reuse is tried again after each failure. | `test_snapshots_need_no_hard_link_between_directories` |
 | `lifeline status` after a kill of all nodes. It says only that no member answers, and not what is saved. | `print_status` lets `MembersExitedError` pass without `describe_saved_work`. | `test_status_names_the_saved_work_after_a_kill_of_all_nodes` |
-| A Python task raises an exception whose `__init__` builds the message from its parameters. The caller gets a garbled message, or a `TaskError` instead of that class. | The default pickle of an exception calls its class again with `args`. | `test_exception_with_its_own_parameters_reaches_the_caller` |
 
 ## Delays and costs
 
@@ -42,7 +39,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | The partial results of running instances exceed 4 MiB together. Later instances get no line in `instances.jsonl` while those run. | `limit_encoded_size` fills each report in the order of the indices. | `test_small_instance_gets_its_line_while_large_ones_run` |
 | Instances with a slow `make_search`, on many workers. Their lines come late: by tens of seconds with 1 s and 32 workers. | `describe_instance` constructs the search of every running instance on one node, to format its bound. | `test_slow_make_search_delays_no_instance_line` |
 | A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
-| A Python `TopK` of tens of thousands of items. The time is quadratic in the count, and the result can come over 5 s after the last task. | `TopItems::combine` inserts each item into the middle of a vector. | `test_long_top_k_list_takes_about_as_long_as_a_set` |
 | A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
 
 ## Overload

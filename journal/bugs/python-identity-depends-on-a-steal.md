@@ -18,4 +18,4 @@ The decision was made when the task moved.
 
 ## Test
 
-`test_changed_object_is_an_equal_copy_on_any_number_of_workers`, `test_search_that_needs_the_identity_of_a_changed_object_is_refused`, and the expected failure `test_late_task_keeps_the_identity_of_a_changed_object`
+`test_changed_object_is_an_equal_copy_on_any_number_of_workers`, `test_search_that_needs_the_identity_of_a_changed_object_is_refused`, and for [later tasks](python-late-task-needs-identity.md) `test_late_task_that_needs_the_identity_of_a_changed_object_is_refused`

@@ -18,4 +18,4 @@ The first tasks run twice more if they change the search.
 
 ## Test
 
-`test_result_in_the_search_is_refused_if_the_caller_reads_it`, `test_set_of_visited_states_in_the_search_is_refused`, and the expected failure `test_result_that_a_late_task_keeps_in_the_search_is_refused`
+`test_result_in_the_search_is_refused_if_the_caller_reads_it`, `test_set_of_visited_states_in_the_search_is_refused`, and for [later tasks](python-late-task-keeps-result.md) `test_result_that_a_late_task_keeps_in_the_search_is_refused`

@@ -4,109 +4,53 @@ Memos, counters and scratch space change too, and are harmless. They belong to c
 a change counts only if other code names the changed attribute.
 """
 
+import collections
 import dis
 import functools
 import inspect
+import itertools
 import math
-import sys
 from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from . import _native
+from ._bytecode import is_subscripted
 from ._description import Describer, is_flat
 from ._errors import InputError
 from ._pickling import definition_names
-from ._reduction import (
-    get_namespace,
-    get_type_traits,
-    is_exact_array,
-    is_user_class,
-    is_user_module,
-    list_attributes,
-)
-from ._shells import list_cell_contents, list_code_objects
+from ._reduction import get_type_traits, is_exact_array, is_user_class, list_attributes
+from ._user_code import UserCode, get_user_code, is_own_function, list_names
 
 SET_UP_METHOD_NAMES = ("make_root", "set_up", "set_up_next_round", "find_initial_solution")
-WRAPPED_FUNCTION_NAMES = ("__func__", "__wrapped__", "fget", "fset", "func")
+REFLECTION_NAMES = {"getattr", "vars", "__dict__", "attrgetter"}
+SUBSCRIPT_TEMPLATES = ("{}[{}]", "{}[{!r}]", "list({}.values())[{}]")
+REDUCED_ENTRIES_INDEX = 4
 MISSING = object()
 
 
 class Change(NamedTuple):
     name: str  # Of the attribute or the variable.
-    owner: Any  # The changed object, or None for an assignment to the search, a class or a module.
-
-
-def list_functions(value: Any) -> Iterator[Any]:
-    """Those that a use of the member or the variable `value` can call."""
-    if type(value) is FunctionType and is_user_module(value.__globals__.get("__name__")):
-        yield value
-    if issubclass(type(value), type):
-        members = vars(value).items() if is_user_class(value) else ()
-        yield from (member for name, member in members if name[:2] == "__" and type(member) is FunctionType)
-    elif callable(value) or hasattr(type(value), "__get__"):
-        for name in WRAPPED_FUNCTION_NAMES:
-            part = inspect.getattr_static(value, name, None)
-            part = part.__get__(value) if type(part) is MemberDescriptorType else part
-            yield from [part] if type(part) is FunctionType else ()
-
-
-class UserCode:
-    """The calls between the user's functions, as far as the names in their code show them."""
-
-    def __init__(self, search_type: type) -> None:
-        classes = [value for _, value in definition_names.values() if issubclass(type(value), type)]
-        namespaces = [
-            get_namespace(module)
-            for name, module in sys.modules.copy().items()
-            if isinstance(module, ModuleType) and is_user_module(name)
-        ]
-        classes += [
-            value for names in namespaces for value in names.values() if issubclass(type(value), type)
-        ]
-        self.classes = [kind for kind in {*classes, *search_type.__mro__} if is_user_class(kind)]
-        self.search_type, self.namespaces = search_type, namespaces
-
-    def find_values(self, name: str, function: Any) -> list[Any]:
-        """Return all that `name` may mean in `function`."""
-        namespaces = (function.__globals__, *self.namespaces, *map(vars, self.classes))
-        return [members[name] for members in namespaces if name in members]
-
-    def collect_functions(self, method_names: Iterable[str]) -> set[Any]:
-        members = [inspect.getattr_static(self.search_type, name, None) for name in method_names]
-        pending = [function for member in members for function in list_functions(member)]
-        functions = set(pending)
-        while pending:
-            function = pending.pop()
-            values = [
-                value for cell in function.__closure__ or () for value in list_cell_contents(cell).values()
-            ]
-            values += [value for name in list_names([function]) for value in self.find_values(name, function)]
-            pending += (
-                new_functions := {item for value in values for item in list_functions(value)} - functions
-            )
-            functions |= new_functions
-        return functions
-
-
-def list_names(functions: Iterable[Any]) -> set[str]:
-    return {
-        name
-        for function in functions
-        for code in list_code_objects(function.__code__)
-        for name in code.co_names
-    }
+    holder: Any  # The object with that attribute, or None for a variable of a class or a module.
+    changed_object: Any = None  # None for an assignment to the search, a class or a module.
+    depth: int = 0  # The number of subscripts that lead from the attribute to `changed_object`.
 
 
 class WatchedNames(NamedTuple):
     names: set[str]
     namespaces: list[Any]  # The dicts of the classes and the globals that have such names.
+    path_names: set[str] | None  # The attributes through which the watched code reaches objects, or all.
+    writers: set[Any]  # All functions that the watched code can call.
+    users: set[Any]  # The functions that must use an attribute for its change to count.
 
 
-def make_watched_names(names: set[str], code: UserCode, functions: Iterable[Any]) -> WatchedNames:
-    namespaces = [*(function.__globals__ for function in functions), *code.namespaces]
+def make_watched_names(names: set[str], code: UserCode, writers: set[Any], users: set[Any]) -> WatchedNames:
+    namespaces = [*(function.__globals__ for function in writers), *code.namespaces]
     unique_namespaces = {id(namespace): namespace for namespace in namespaces}.values()
-    return WatchedNames(names, [*unique_namespaces, *map(vars, code.classes)])
+    path_names = list_names(writers | code.operator_methods)
+    namespaces = [*unique_namespaces, *map(vars, code.classes)]
+    is_reflective = not list_names(filter(is_own_function, writers)).isdisjoint(REFLECTION_NAMES)
+    return WatchedNames(names, namespaces, None if is_reflective else path_names, writers, users)
 
 
 def is_equal_value(left: Any, right: Any) -> bool:
@@ -126,66 +70,124 @@ def list_assigned_attributes(instance: Any) -> list[str]:
     ]
 
 
+def measure_default_depth(values: list[Any], factory: Callable[[], Any]) -> int | None:
+    """Return how deeply defaultdicts nest in `values`, or None unless lookups alone can have made those."""
+    default = factory()
+    if type(default) is collections.defaultdict and default.default_factory is not None and not default:
+        if any(type(value) is not collections.defaultdict for value in values):
+            return None
+        inner_values = [inner_value for value in values for inner_value in value.values()]
+        depth = measure_default_depth(inner_values, default.default_factory) if inner_values else -1
+        return None if depth is None else depth + 1
+    expected_texts, *texts = (
+        Describer(dict.fromkeys(definition_names)).describe_value(value, "").texts
+        for value in (default, *values)
+    )
+    return 0 if all(text == expected_texts for text in texts) else None
+
+
+def count_lookup_subscripts(change: Change) -> int | None:
+    """If it comes only from lookups in a defaultdict, return the subscripts of a read that cannot see it."""
+    value = change.changed_object
+    if type(value) is not collections.defaultdict or value.default_factory is None:
+        return None
+    initial_entries = _native.list_initial_parts(value, None)[REDUCED_ENTRIES_INDEX]
+    parts, initial_parts = (itertools.chain(*entries) for entries in (value.items(), initial_entries))
+    if len(value) <= len(initial_entries) or not all(map(is_equal_value, parts, initial_parts)):
+        return None
+    depth = measure_default_depth(list(value.values())[len(initial_entries):], value.default_factory)
+    return None if depth is None else change.depth + 1 + depth
+
+
+def list_variables(search: Any, watched: WatchedNames) -> dict[tuple[int, str], Any]:
+    """Return the values by the index of the namespace, which is 0 for the search, and by name."""
+    names = watched.names - get_type_traits(type(search)).cached_names
+    return {
+        (index, name): namespace[name]
+        for index, namespace in enumerate((list_attributes(search), *watched.namespaces) if names else ())
+        for name in names
+        if name in namespace
+    }
+
+
 class ChangeWatch:
     """Lists the changes since its construction."""
 
-    def __init__(self, search: Any, watched: WatchedNames) -> None:
+    def __init__(self, search: Any, watched: WatchedNames, arguments: Iterable[Any] = ()) -> None:
+        """`arguments` are further objects from which the watched code starts."""
         self.search, self.watched = search, watched
-        self.variables = self.list_variables()
-        self.changed_ids = set(map(id, _native.list_changed_objects([search, *self.variables.values()])))
+        self.variables = list_variables(search, watched)
+        reached = watched._replace(names=watched.path_names or watched.names)
+        self.roots = [search, *list_variables(search, reached).values(), *arguments] if watched.names else []
+        self.changed_ids = set(map(id, self.list_changed_objects()))
 
-    def list_variables(self) -> dict[tuple[int, str], Any]:
-        attributes = list_attributes(self.search)
-        names = self.watched.names - get_type_traits(type(self.search)).cached_names
-        return {
-            (index, name): namespace[name]
-            for index, namespace in enumerate((attributes, *self.watched.namespaces))
-            for name in names & namespace.keys()
-        }
+    def list_changed_objects(self) -> list[Any]:
+        return _native.list_changed_objects(self.roots, self.watched.path_names)
 
     def list_changes(self) -> Iterator[Change]:
-        for key, value in self.list_variables().items():
-            is_import = issubclass(type(value), ModuleType)
-            if not is_import and not is_equal_value(self.variables.get(key, MISSING), value):
-                yield Change(key[1], None)
-        changed_objects = _native.list_changed_objects([self.search, *self.variables.values()])
-        changed_objects = [value for value in changed_objects if id(value) not in self.changed_ids]
-        for value, holder_name in zip(changed_objects, self.find_attribute_names(changed_objects)):
-            traits = get_type_traits(type(value))
-            is_instance = traits.is_user_class and traits.is_plain
-            names = list_assigned_attributes(value) if is_instance else [holder_name]
-            yield from (Change(name, value) for name in names if name in self.watched.names)
+        return filter(self.is_visible, self.list_named_changes())
 
-    def find_attribute_names(self, values: list[Any]) -> Iterator[str]:
-        """For each, the last attribute of the user's objects or the variable on the way to it."""
-        roots = [SimpleNamespace(**{name: value}) for (_, name), value in self.variables.items()]
+    def list_named_changes(self) -> Iterator[Change]:
+        for (index, name), value in list_variables(self.search, self.watched).items():
+            is_import = issubclass(type(value), ModuleType)
+            if not is_import and not is_equal_value(self.variables.get((index, name), MISSING), value):
+                yield Change(name, self.search if index == 0 else None)
+        containers = []
+        for value in self.list_changed_objects():
+            traits = get_type_traits(type(value))
+            if id(value) in self.changed_ids:
+                continue
+            if traits.is_user_class and traits.is_plain:
+                names = self.watched.names.intersection(list_assigned_attributes(value))
+                yield from (Change(name, value, value) for name in sorted(names))
+            else:
+                containers.append(value)
+        yield from (change for change in self.locate_objects(containers) if change.name in self.watched.names)
+
+    def is_visible(self, change: Change) -> bool:
+        search_type: Any = type(self.search)
+        code, depth = get_user_code(search_type), count_lookup_subscripts(change)
+        uses = code.list_uses(self.watched.users, change.name, change.holder, self.search)
+        return any(depth is None or not is_subscripted(*use, depth) for use in uses)
+
+    def locate_objects(self, values: list[Any]) -> Iterator[Change]:
+        """For each, find the last attribute of the user's objects or the variable on the way to it."""
+        if not values:
+            return
+        roots = [(name, [value]) for (_, name), value in self.variables.items()]
         describer = Describer(dict.fromkeys(definition_names))
-        steps = describer.describe_value([self.search, *roots] if values else None, "").steps
-        root_names = {id(root): name for root, (_, name) in zip(roots, self.variables)}
+        steps = describer.describe_value([self.search, *(root for _, root in roots)], "").steps
+        root_names = {id(root): name for name, root in roots}
         owners = dict(describer.objects.values())
         for value in values:
-            index, name = describer.objects.get(id(value), (-1, None))[0], ""
-            while index >= 0 and not name:
+            index, depth = describer.objects.get(id(value), (-1, None))[0], 0
+            while index >= 0:
                 index, template, argument = steps[index]
-                is_attribute = template == "{}.{}" and is_user_class(type(owners.get(index)))
-                name = argument if is_attribute else root_names.get(id(owners.get(index)), "")
-            yield name
+                owner = owners.get(index)
+                if template == "{}.{}" and is_user_class(type(owner)):
+                    yield Change(argument, owner, value, depth)
+                    break
+                if id(owner) in root_names:
+                    yield Change(root_names[id(owner)], None, value, depth)
+                    break
+                depth += template in SUBSCRIPT_TEMPLATES
 
 
 @functools.cache
-def get_user_code(search_type: type) -> UserCode:
-    return UserCode(search_type)
+def collect_task_functions(search_type: type, method_names: tuple[str, ...]) -> set[Any]:
+    return get_user_code(search_type).collect_functions(set(method_names) - {*SET_UP_METHOD_NAMES, "report"})
 
 
 @functools.cache
 def select_set_up_names(search_type: type, method_name: str, method_names: tuple[str, ...]) -> WatchedNames:
     """Return the names that both the method, apart from code of tasks, and another call of a method use."""
     code = get_user_code(search_type)
-    task_functions = code.collect_functions(set(method_names) - {*SET_UP_METHOD_NAMES, "report"})
-    own_functions = code.collect_functions([method_name]) - task_functions
-    reader_names = [name for name in method_names if name != method_name or name == "set_up_next_round"]
-    names = list_names(own_functions) & list_names(code.collect_functions(reader_names))
-    return make_watched_names(names, code, own_functions)
+    writers = code.collect_functions([method_name])
+    readers = code.collect_functions(
+        name for name in method_names if name != method_name or name == "set_up_next_round"
+    )
+    names = list_names(writers - collect_task_functions(search_type, method_names)) & list_names(readers)
+    return make_watched_names(names, code, writers, readers)
 
 
 class LocalChangeError(InputError):
@@ -197,13 +199,16 @@ def forbid_changes(search: Any, method_name: str, method_names: tuple[str, ...])
 
     def call_method(*arguments: Any) -> Any:
         search_type: Any = type(search)
-        watch = ChangeWatch(search, select_set_up_names(search_type, method_name, method_names))
+        watched = select_set_up_names(search_type, method_name, method_names)
+        has_round = watched.names and arguments and method_name != "set_up"
+        round_objects = _native.copy_task(arguments[0])[1] if has_round else []
+        watch = ChangeWatch(search, watched, [*watched.writers, *round_objects])
         result = getattr(search, method_name)(*arguments)
         if changes := list(watch.list_changes()):
             describer = Describer(dict.fromkeys((*definition_names, id(search))))
             describer.describe_value(result, "")
             for change in changes:
-                if id(change.owner) not in describer.objects:
+                if id(change.changed_object) not in describer.objects:
                     raise LocalChangeError(
                         f"`{method_name}` has changed `{change.name}`, which later calls read. Each worker "
                         "has its own copy of the search and of the global variables, and only one would "
@@ -215,17 +220,17 @@ def forbid_changes(search: Any, method_name: str, method_names: tuple[str, ...])
     return call_method
 
 
-def list_names_after_call() -> set[str]:
+def list_names_after_call() -> frozenset[str]:
     """Return the names that the function which has called this package loads after that call."""
     frame = inspect.currentframe()
     while frame is not None and frame.f_globals.get("__package__") == __package__:
         frame = frame.f_back
-    return {
+    return frozenset(
         instruction.argval
         for instruction in (dis.get_instructions(frame.f_code) if frame else ())
         if frame and instruction.offset > frame.f_lasti
         if instruction.opname in ("LOAD_ATTR", "LOAD_NAME", "LOAD_GLOBAL")
-    }
+    )
 
 
 def is_empty_result(value: Any) -> bool:
@@ -242,12 +247,29 @@ def is_empty_result(value: Any) -> bool:
     )
 
 
-def watch_result_names(search: Any, method_names: tuple[str, ...], caller_names: set[str]) -> ChangeWatch:
-    """Watch what tasks name, and what `report` or the caller reads after them."""
-    code = get_user_code(type(search))  # type: ignore[arg-type]
-    task_functions = code.collect_functions(set(method_names) - {*SET_UP_METHOD_NAMES, "report"})
-    reader_names = caller_names | list_names(code.collect_functions(["report"]) - task_functions)
-    watched = make_watched_names(reader_names & list_names(task_functions), code, task_functions)
-    variables = ChangeWatch(search, watched).variables
-    names = {name for (_, name), value in variables.items() if is_empty_result(value)}
-    return ChangeWatch(search, watched._replace(names=names))
+@functools.cache
+def select_result_names(
+    search_type: type, method_names: tuple[str, ...], caller_names: frozenset[str]
+) -> WatchedNames:
+    """Return the names that tasks use, and that `report` or the caller reads after them."""
+    code, task_functions = get_user_code(search_type), collect_task_functions(search_type, method_names)
+    reader_names = list_names(code.collect_functions(["report"]) - task_functions) | caller_names
+    names = reader_names & list_names(task_functions)
+    return make_watched_names(names, code, task_functions, task_functions)
+
+
+def watch_results(search: Any, method_names: tuple[str, ...], caller_names: frozenset[str]) -> ChangeWatch:
+    """Watch those of the result names whose values are empty, and none of the other data of the search."""
+    search_type: Any = type(search)
+    watched = select_result_names(search_type, method_names, caller_names)
+    names = {name for (_, name), value in list_variables(search, watched).items() if is_empty_result(value)}
+    return ChangeWatch(search, watched._replace(names=names, path_names=names))
+
+
+def describe_lost_result(change: Change) -> str:
+    return (
+        f"the tasks change `{change.name}`, which `report` or the caller reads afterwards. Each worker "
+        "has its own copy of the search and of the global variables, so that change would be lost. "
+        "Collect results with `context.add`, or return them from `visit`. If no result depends on it, "
+        "pass compare_with_caller=False"
+    )

@@ -11,17 +11,24 @@ import pickle
 import random
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from ._changes import list_names_after_call, watch_result_names
+from ._changes import list_names_after_call, watch_results
 from ._definition import Definition
 from ._errors import InputError
-from ._forking import NODE_ENVIRONMENT, call_in_fork, exit_with_parent, keep_seeded_random_state
+from ._forking import (
+    NODE_ENVIRONMENT,
+    call_in_fork,
+    exit_with_parent,
+    keep_seeded_random_state,
+    reseed_numpy_generator,
+)
 from ._loading import collect_methods, list_method_names, load_definition
-from ._references import initial_objects
+from ._references import initial_objects, observe_cached_properties
 from ._subtrees import (
     MAX_SELECTION_DURATION_S,
+    TIMEOUT_S,
     Passing,
     Selection,
     SubtreeSolver,
@@ -33,7 +40,6 @@ from ._subtrees import (
 )
 from ._summaries import Summary, get_number, is_different
 
-TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much later, and is not compared.
 # A random result seems to differ constantly with a probability below 10^-7.
 REPETITION_COUNT = 13
 MAX_COMPARED_SEARCH_COUNT = 8
@@ -81,8 +87,9 @@ def serve_caller() -> None:
         reply = call_in_fork(lambda: solve(loaded.kind, methods), TIMEOUT_S)
 
 
-def start_node(hash_seed: int = 0) -> "subprocess.Popen[bytes]":
-    return subprocess.Popen(
+@contextlib.contextmanager
+def start_node(hash_seed: int = 0) -> Iterator["subprocess.Popen[bytes]"]:
+    node = subprocess.Popen(
         [sys.executable, "-P", "-c", NODE_SOURCE, os.path.dirname(os.path.dirname(__file__))],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
@@ -90,6 +97,12 @@ def start_node(hash_seed: int = 0) -> "subprocess.Popen[bytes]":
         env={**os.environ, **NODE_ENVIRONMENT, "PYTHONHASHSEED": str(hash_seed)},
         start_new_session=True,
     )
+    try:
+        yield node
+    finally:
+        node.kill()
+        with contextlib.suppress(BrokenPipeError), node:  # It closes the pipes, and waits.
+            pass
 
 
 def select_search_indices(searches: list[Any]) -> list[int]:
@@ -119,7 +132,9 @@ class Comparison:
 
         def add_objects_and_call() -> Any:
             restore_random_state()
+            reseed_numpy_generator(self.definition.reseeds_numpy)
             initial_objects.add_search_objects(self.definition.objects)
+            observe_cached_properties()
             return function(collect_methods(self.kind, search))
 
         restore_random_state = keep_seeded_random_state(self.definition.seeds_random)
@@ -135,7 +150,7 @@ class Comparison:
 
     def select_samples(self, search: Any) -> Selection | None:
         def make_watch() -> Any:
-            return watch_result_names(search, list_method_names(search), self.caller_names)
+            return watch_results(search, list_method_names(search), self.caller_names)
 
         selection: Selection | str | None = self.call_in_caller(
             search, lambda methods: select_samples(self.kind, methods, make_watch)
@@ -187,14 +202,11 @@ class Comparison:
         """A pivot from a set gives other first tasks, and the same result."""
         for hash_seed in range(1, HASH_SEED_COUNT + 1):
             with start_node(hash_seed) as node:
-                try:
-                    other = Comparison(self.definition, node)
-                    other.send_request(self.definition.data)
-                    other.read_reply()
-                    other.send_request(request)
-                    other_summaries = other.read_reply()
-                finally:
-                    node.kill()
+                other = Comparison(self.definition, node)
+                other.send_request(self.definition.data)
+                other.read_reply()
+                other.send_request(request)
+                other_summaries = other.read_reply()
             if not summaries or not other_summaries or is_different(summaries[0], other_summaries[0], path):
                 return True
         return False
@@ -251,10 +263,11 @@ class Comparison:
                 self.compare_repetition(search, selection.task_count)
 
 
-def compare_with_node(searches: list[Any], definition: Definition) -> None:
+def make_compared_definition(searches: list[Any], make_definition: Callable[[], Definition]) -> Definition:
     """Raise InputError if the search or a result differs. The job itself reports any other failure."""
-    with contextlib.suppress(BrokenPipeError, EOFError), start_node() as node:
-        try:
+    with start_node() as node:  # Its interpreter starts while this process pickles the search.
+        definition = make_definition()
+        with contextlib.suppress(BrokenPipeError, EOFError):
             comparison = Comparison(definition, node)
             comparison.send_request(definition.data)
             for index in select_search_indices(searches):
@@ -262,8 +275,7 @@ def compare_with_node(searches: list[Any], definition: Definition) -> None:
                 if index == 0:  # The node has loaded the search meanwhile.
                     comparison.compare_description()
                 comparison.compare_search(searches[index], index, selection)
-        finally:
-            node.kill()
+    return definition
 
 
 def list_differences(outcome: Outcome) -> list[tuple[int, str]]:

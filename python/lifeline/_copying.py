@@ -93,13 +93,14 @@ def select_category(kind: Any) -> Category:
     return Category.REDUCIBLE
 
 
-def classify_type(kind: Any) -> tuple[int, list[Any], frozenset[str], bool]:
+def classify_type(kind: Any) -> tuple[int, list[Any], bool, bool, bool]:
     """Return the fields of `Layout` in native/object_parts.hpp."""
     category = select_category(kind)
     if category not in (Category.FROZEN_INSTANCE, Category.INSTANCE, Category.REDUCIBLE):
-        return category, [], frozenset(), False
+        return category, [], False, True, False
     traits = get_type_traits(kind)
-    return category, list(traits.slots.values()), traits.cached_names, has_plain_identity(kind)
+    flags = has_plain_identity(kind), traits.has_exact_reduction, bool(traits.cached_names)
+    return category, list(traits.slots.values()), *flags
 
 
 def copy_function(function: Any, cells: Any) -> Any:
@@ -204,5 +205,6 @@ def has_plain_identity(kind: Any) -> bool:
 def register_copy(value: Any, source: Any) -> None:
     """A reduction may return another type, or the object itself."""
     original = get_original(source)
-    if id(original) in initial_objects.references and type(value) is type(original) and value is not original:
+    is_copy = type(value) is type(original) and value is not original
+    if is_copy and initial_objects.find_any_reference(original):
         equal_copies.add_copy(value, original)

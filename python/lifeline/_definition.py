@@ -14,10 +14,11 @@ from ._description import Description
 from ._errors import InputError
 from ._files import append_checksum
 from ._job_definitions import StoredDefinitions, describe_definitions, is_definition
-from ._libraries import capture_library_state, read_user_source, seeds_random
+from ._libraries import capture_library_state, read_user_source, reseeds_numpy, seeds_random
 from ._pickling import dump_search
 from ._reduction import import_cloudpickle, is_own_module, type_traits
 from ._references import Reference
+from ._settings import Settings, capture_settings, describe_settings
 from ._sources import (
     Files,
     add_used_modules,
@@ -38,6 +39,7 @@ class Header(TypedDict):
     digest: str  # Of the search, with the code that is pickled by value.
     parts: list[str]  # A short hash for each of the first entries of that description, to name a difference.
     recursion_limit: int
+    settings: Settings
     path: list[str]  # The caller's `sys.path`.
     job_directory: str  # Its real path.
     working_directory: str
@@ -56,6 +58,7 @@ class Definition(NamedTuple):
     objects: list[tuple[Reference, Any]]  # Those of the search and of the caller's own modules.
     description: Description
     seeds_random: bool
+    reseeds_numpy: bool
     used_modules: set[str]  # Those of the user that the search is known to use.
 
 
@@ -115,12 +118,14 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
         raise InputError(describe_missing_guard(min(unguarded_names)))
     late_paths = [modules[name][0] for name in used_modules - own_paths.keys()]
     working_directory = get_working_directory(job_directory)
+    caller_settings = capture_settings()
     header = Header(
         format=FORMAT,
         kind=kind,
         digest=pickled_search.description.compute_digest(),
         parts=[hash_text(text) for text in pickled_search.description.texts[:MAX_STORED_TEXT_COUNT]],
         recursion_limit=sys.getrecursionlimit(),
+        settings=caller_settings,
         path=[os.path.abspath(entry) for entry in sys.path],
         job_directory=job_directory,
         working_directory=working_directory,
@@ -136,7 +141,7 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
         variables=list_variable_digests(module_state),
         libraries={
             name: hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()[:16]
-            for settings in library_state.settings.values()
+            for settings in (*library_state.settings.values(), describe_settings(caller_settings))
             for name, text in settings.items()
         },
         definitions=describe_definitions([*own_definitions, *pickled_search.definitions], own_paths),
@@ -145,7 +150,8 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
     pickles = pickle.dumps((module_state, library_state, pickled_search.data))
     data = append_checksum(json.dumps(header).encode() + b"\n" + pickles)
     objects = [*module_objects.values(), *pickled_search.objects]
-    return Definition(header, data, objects, pickled_search.description, seeds_random(source), used_modules)
+    seed_flags = seeds_random(source), reseeds_numpy(source)
+    return Definition(header, data, objects, pickled_search.description, *seed_flags, used_modules)
 
 
 def split_definition(definition: bytes) -> tuple[Header, bytes]:

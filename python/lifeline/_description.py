@@ -53,6 +53,7 @@ CODE_FIELDS = (
 IGNORED_MEMBERS = ("__doc__", "__firstlineno__")
 POINTER_STATE_INDICES = {"cKDTree": 0}  # That part of the state has addresses, and follows from the rest.
 DEFERRED_TEXT = b"deferred"
+NUMBER_TYPES = frozenset((int, float, bool, type(None)))
 
 # A format for the path of the part, given that of its holder; the argument of the format; and the part.
 Part = tuple[str, Any, Any]
@@ -175,6 +176,8 @@ def list_unsent_attributes(value: Any) -> dict[str, Any]:
 class Describer:
     """Describes one object. A subclass can describe some of its parts otherwise."""
 
+    describes_all_attributes = True  # reduce_value() omits none of a plain instance.
+
     def __init__(
         self,
         names: Mapping[int, Any] | None = None,
@@ -195,6 +198,7 @@ class Describer:
         # The elements of a set follow, since most have an index by then, by which they can be sorted.
         self.sets: collections.deque[tuple[int, Any]] = collections.deque()
         self.deferred_parts: list[tuple[int, list[Part]]] | None = []
+        self.plain_types: set[type] = set()  # Their instances consist of their attributes.
         self.script_path = get_namespace(sys.modules["__main__"]).get("__file__")
 
     @suspend_collection()
@@ -216,7 +220,11 @@ class Describer:
                 self.queue.append((index, [("an element of {}", None, element) for element in elements]))
             holder_index, parts = self.queue.popleft()
             for template, argument, part in parts:
-                self.texts.append(shorten_text(self.visit_part(part, len(self.texts))))
+                if type(part) in NUMBER_TYPES:  # Most parts are, and visit_part() gives them the same text.
+                    text = marshal.dumps(part, MARSHAL_VERSION)
+                else:
+                    text = self.visit_part(part, len(self.texts))
+                self.texts.append(text if len(text) <= MAX_TEXT_LENGTH else shorten_text(text))
                 self.steps.append((holder_index, template, argument))
 
     def visit_part(self, value: Any, index: int) -> bytes:
@@ -290,6 +298,10 @@ class Describer:
     def split_value(self, value: Any) -> tuple[bytes, list[Part]]:
         """Return the text of `value` itself, and its parts."""
         kind = type(value)
+        if kind in self.plain_types:
+            attributes = list_attributes(value)
+            parts = [*list_named_parts(attributes), ("type({})", None, kind)]
+            return encode_flat_value([b"object 0", len(parts), *map(str, attributes)]), parts
         if kind in (list, tuple):
             if is_flat(value):
                 return encode_flat_value(value), []
@@ -310,6 +322,9 @@ class Describer:
                 return text, [("{}.ravel()", None, value.ravel().tolist())]
             return text + hash_array(value), []
         text, parts = self.split_object(value)
+        traits = get_type_traits(kind) if text == b"object 0" and self.describes_all_attributes else None
+        if traits and traits.is_user_class and traits.is_plain and traits.base is object:
+            self.plain_types.add(kind)
         names = [str(argument) for template, argument, _ in parts if template.endswith((".{}", "{1}"))]
         return encode_flat_value([text, len(parts), *names]), parts
 

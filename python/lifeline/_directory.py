@@ -1,6 +1,7 @@
 """The files of a Python job in `python/` of its job directory, and its command line."""
 
 import contextlib
+import functools
 import os
 import re
 import shlex
@@ -10,12 +11,14 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import _native
-from ._comparison import compare_with_node
+from ._changes import list_names_after_call
+from ._comparison import make_compared_definition
 from ._definition import Definition, Header, make_definition, split_definition
 from ._errors import InputError, JobError
 from ._files import create_file, has_valid_checksum, read_file, write_file
 from ._forking import NODE_ENVIRONMENT
 from ._identity import describe_difference
+from ._loaded_files import describe_changed_file
 from ._locations import LOCATIONS_VARIABLE, Locations, find_path, format_locations, relocate_path
 from ._searches import PythonSearch
 from ._solvers import Solver
@@ -77,7 +80,9 @@ def select_working_directory(header: Header, stored_header: Header) -> str:
     return current if moved == current else next(filter(os.path.isdir, (original, moved)), current)
 
 
-def make_locations(header: Header, stored_header: Header, stored_definition: bytes) -> Locations:
+def make_locations(
+    header: Header, stored_header: Header, stored_definition: bytes, caller_names: list[str] | None
+) -> Locations:
     """The job keeps its list of libraries, whichever others this process has loaded."""
     return Locations(
         definition_fingerprint=_native.compute_fingerprint(stored_definition),
@@ -90,6 +95,7 @@ def make_locations(header: Header, stored_header: Header, stored_definition: byt
             else find_path(path, stored_header["job_directory"], header["job_directory"])
             for name, (path, _) in stored_header.get("native_libraries", {}).items()
         },
+        caller_names=caller_names,
     )
 
 
@@ -161,16 +167,18 @@ class JobDirectory:
     def store_python_search(
         self, search: Searches, kind: str, process_state: list[str], compare_with_caller: bool
     ) -> StoredSearch:
-        definition = make_definition(search, kind, process_state, os.path.realpath(self.path))
-        if compare_with_caller:
-            compare_with_node(search if isinstance(search, list) else [search], definition)
+        make = functools.partial(make_definition, search, kind, process_state, os.path.realpath(self.path))
+        searches = search if isinstance(search, list) else [search]
+        definition = make_compared_definition(searches, make) if compare_with_caller else make()
         data = self.select_definition(
             definition,
             lambda header, may_run: describe_difference(definition, header, search, process_state, may_run),
         )
         header, stored_header = definition.header, split_definition(data)[0]
         interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
-        variables = {LOCATIONS_VARIABLE: format_locations(make_locations(header, stored_header, data))}
+        caller_names = sorted(list_names_after_call()) if compare_with_caller else None
+        locations = make_locations(header, stored_header, data, caller_names)
+        variables = {LOCATIONS_VARIABLE: format_locations(locations)}
         arguments = [str(self.store_file("definition", data))]
         if isinstance(search, list):
             paths = arguments + [os.devnull] * (len(search) - 1)
@@ -194,7 +202,8 @@ class JobDirectory:
             recorded = _native.read_recorded_definition(os.fsencode(self.path))
         if recorded is not None:
             may_run = self.read_state().result is None
-            if difference := describe_other_search(split_definition(recorded)[0], may_run):
+            difference = describe_other_search(split_definition(recorded)[0], may_run)
+            if difference := difference or describe_changed_file(self.python_path):
                 raise self.make_mismatch_error(f"job_dir: {self.path} holds {difference}")
             return recorded
         # The job of an earlier call may be starting, or may wait in Slurm's queue.

@@ -2,6 +2,7 @@
 
 import codecs
 import contextlib
+import locale
 import os
 import selectors
 import signal
@@ -21,6 +22,15 @@ PROGRESS_DELAY_S = 1.0
 
 def is_interactive() -> bool:
     return sys.stderr is not None and (sys.stderr.isatty() or "ipykernel" in sys.modules)
+
+
+def get_output_encoding() -> str:
+    """Return that of the standard streams of a node, which inherits the environment but no option."""
+    if encoding := os.environ.get("PYTHONIOENCODING", "").partition(":")[0]:
+        return encoding
+    is_utf8_mode = os.environ.get("PYTHONUTF8", "1" if sys.version_info >= (3, 15) else "") == "1"
+    encoding = codecs.lookup(locale.getencoding()).name
+    return "utf-8" if is_utf8_mode or encoding == "ascii" else encoding
 
 
 class ForegroundCommand:
@@ -69,7 +79,7 @@ class ForegroundCommand:
 
     def register_pipe(self, pipe: IO[bytes] | None, write_text: Callable[[str], None]) -> None:
         assert pipe is not None
-        decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        decoder = codecs.getincrementaldecoder(get_output_encoding())("replace")
         self.selector.register(pipe, selectors.EVENT_READ, lambda data: write_text(decoder.decode(data)))
 
     def forward_output(self) -> None:
@@ -119,4 +129,6 @@ class ForegroundCommand:
 
 
 def write_text(stream: Any, text: str) -> None:
-    print(text, end="", file=stream, flush=True)
+    """Escape the characters that `stream` cannot encode, since an error would stop the job."""
+    encoding = getattr(stream, "encoding", None) or "utf-8"
+    print(text.encode(encoding, "backslashreplace").decode(encoding), end="", file=stream, flush=True)

@@ -59,12 +59,12 @@ def disable_thread_pools(has_run_fork_handlers: bool) -> None:
                 ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD).blas_thread_shutdown_()
 
 
-def reseed_unseeded_numpy_generator() -> None:
-    """Like `random`, it must differ between forks. `numpy.random.seed` removes the seed sequence."""
+def reseed_numpy_generator(is_forced: bool = False) -> None:
+    """Without a seed, it must differ between forks. `numpy.random.seed` removes the seed sequence."""
     if "numpy.random" in sys.modules:
         numpy_random = sys.modules["numpy.random"]
         generator = numpy_random.mtrand._rand._bit_generator
-        if generator._seed_seq is not None:
+        if is_forced or generator._seed_seq is not None:
             generator.state = type(generator)().state
 
 
@@ -85,7 +85,7 @@ def isolate_process(result_descriptor: int) -> None:
     for descriptor in descriptors - {result_descriptor, null_descriptor, unusable_descriptor}:
         os.dup2(null_descriptor if descriptor <= 2 else unusable_descriptor, descriptor)
     sys.stdout = sys.stderr = open(null_descriptor, "w", errors="replace")
-    reseed_unseeded_numpy_generator()
+    reseed_numpy_generator()
 
 
 def run_child(function: Callable[[], Any], result_file: IO[bytes], has_run_fork_handlers: bool) -> NoReturn:

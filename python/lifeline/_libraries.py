@@ -43,6 +43,12 @@ def seeds_random(source: str) -> bool:
     return re.search(r"(?<![.\w])random[. ]seed\b|from random import [\w, (]*\bseed\b", source) is not None
 
 
+def reseeds_numpy(source: str) -> bool:
+    """Whether it calls `numpy.random.seed`, and only without a seed. The state does not show that."""
+    arguments = re.findall(r"\.random\.(?:seed|set_state)\(\s*(?:None\s*)?(.?)", source)
+    return set(arguments) == {")"}
+
+
 def describe_code(value: Any) -> str:
     """Return an empty string unless `value` is a function or a class."""
     if type(value) in (staticmethod, classmethod, property):

@@ -21,11 +21,15 @@ from ._description import Describer, Description
 from ._files import has_valid_checksum
 from ._format_1 import VariableCodecOfFormat1, load_search_of_format_1
 from ._libraries import LibraryState, verify_libraries
+from ._loaded_files import loaded_files
 from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
+from ._references import initial_objects, observe_cached_properties
 from ._searches import count_parameters
+from ._settings import apply_settings
 from ._sources import describe_missing_guard, hash_file, is_excluded_module, is_user_file
+from ._task_monitor import task_monitor
 from ._variables import ModuleSynchronizer
 from ._worker_state import fork_policy
 from ._workers import cache_worker
@@ -126,6 +130,7 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
         if spec is None or spec.loader is None:
             return spec
         if name in self.modules and spec.has_location and spec.origin:
+            loaded_files.known_paths.add(spec.origin)
             expected_path, expected_digest = self.modules[name]
             if hash_file(spec.origin) != expected_digest:
                 raise SourceMismatchError(
@@ -142,9 +147,8 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
         return spec
 
 
-def bind_worker(methods: dict[str, Any], make_worker: Callable[[], Any], takes_worker: bool) -> None:
+def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_worker: bool) -> None:
     """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
-    get_worker = cache_worker(make_worker)  # Its first call follows the fork.
 
     def call_after_worker(method: Callable[..., Any], *arguments: Any) -> Any:
         get_worker()
@@ -171,7 +175,7 @@ def complete_round_methods(methods: dict[str, Any], search: Any) -> None:
     methods.setdefault("set_up", lambda context: None)
     if not inspect.signature(search.make_root).parameters:
         methods["make_root"] = lambda round: make_root()
-    if report is not None and count_parameters(report) == 1:
+    if report is not None and count_parameters(search.report) == 1:
         methods["report"] = lambda result, context: report(result)
 
 
@@ -211,6 +215,9 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
     with finder.defer_verification():
         load_search = _pickling.load_search if "format" in header else load_search_of_format_1
         search, module_object_ids = load_search(pickled_search)
+    if "settings" in header:
+        apply_settings(header["settings"])
+    observe_cached_properties()
     gc.freeze()  # Collections in the workers would copy the pages that they share.
     return LoadedSearches(
         header["kind"],
@@ -226,8 +233,15 @@ class LoadedDefinition:
         self.outcome: LoadedSearches | Exception | None = None
 
     def load_once(self, definition: bytes) -> None:
+        if self.outcome is not None:
+            return
         try:
-            self.outcome = self.outcome or load_definition(definition, read_locations(sys.argv[2]))
+            python_directory, locations = Path(sys.argv[2]).absolute(), read_locations(sys.argv[2])
+            _errors.exception_directory = python_directory
+            loaded_files.start_recording(python_directory, locations["native_libraries"] if locations else ())
+            self.outcome = load_definition(definition, locations)
+            if locations and locations["caller_names"] is not None:
+                task_monitor.caller_names = frozenset(locations["caller_names"])
         except Exception as error:
             self.outcome = error
 
@@ -253,8 +267,14 @@ def collect_methods(kind: str, search: Any) -> dict[str, Any]:
         else getattr(search, name)
         for name in method_names
     }
-    if make_worker := methods.pop("make_worker", None):
-        bind_worker(methods, make_worker, kind in ("search", "rounds"))
+    for name in methods.keys() & {*SET_UP_METHOD_NAMES, "report", "make_worker"}:
+        methods[name] = task_monitor.exclude_changes(methods[name])
+    make_worker = methods.pop("make_worker", None)
+    get_worker = cache_worker(make_worker) if make_worker else lambda: None  # It is called after the fork.
+    if make_worker:
+        bind_worker(methods, get_worker, kind in ("search", "rounds"))
+    initial_objects.prepare_worker = methods["prepare_worker"] = get_worker
+    methods["names"] = method_names
     if kind == "rounds":
         complete_round_methods(methods, search)
     else:
@@ -277,6 +297,8 @@ def load_search(problem: bytes) -> dict[str, Any]:
     process loads that one first.
     """
     index, _, definition = problem.partition(b" ") if problem[:1].isdigit() else (b"0", b"", problem)
-    _errors.exception_directory = _errors.exception_directory or Path(sys.argv[2]).absolute()
     loaded_definition.load_once(definition)
-    return get_methods(int(index))
+    methods, search = get_methods(int(index)), loaded_definition.get_searches().searches[int(index)]
+    initial_objects.prepare_worker = methods["prepare_worker"]
+    task_monitor.select_search(search, methods["names"])
+    return methods

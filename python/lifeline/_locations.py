@@ -1,4 +1,4 @@
-"""The paths that the nodes of a job use. They are no part of its identity, and come from the latest call.
+"""The paths and names that the nodes of a job get from the latest call. They are no part of its identity.
 
 `_main.py` loads this module without the package.
 """
@@ -18,6 +18,7 @@ class Locations(TypedDict):
     working_directory: str
     import_path: list[str]
     native_libraries: dict[str, str]  # The path by the file name.
+    caller_names: list[str] | None  # It loads them after the call. None with `compare_with_caller=False`.
 
 
 def format_locations(locations: Locations) -> str:
@@ -55,4 +56,5 @@ def read_locations(python_directory: str) -> Locations | None:
         native_libraries={
             name: find_path(path, *directories) for name, path in stored["native_libraries"].items()
         },
+        caller_names=stored.get("caller_names"),
     )

@@ -98,6 +98,8 @@ class VariablePickler(Pickler):
 class VariableDescriber(Describer):
     """Also accepts handles: native code and text files, which each process makes for itself."""
 
+    describes_all_attributes = False
+
     def __init__(self, codec: "VariableCodec") -> None:
         super().__init__(codec.library_objects)
         self.codec = codec

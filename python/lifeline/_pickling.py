@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
+from . import _native
 from ._description import Describer, Description, is_flat
 from ._reduction import (
     call_without_depth_limit,
@@ -249,17 +250,19 @@ class SearchDescriber(Describer):
 class SearchPickler(Pickler):
     def __init__(self, file: Any, module_objects: ObjectIndex, generator_reductions: dict[int, Any]) -> None:
         super().__init__(file)
-        self.module_objects, self.set_proxies = module_objects, SetProxies()
         self.generator_reductions = generator_reductions
+        imported_names, set_proxies = self.imported_names, SetProxies()
+
+        def find_persistent_id(value: Any) -> Any:  # As a method, it would keep the memo alive in a cycle.
+            if entry := module_objects.get(id(value)):
+                imported_names[entry[0][0][0]] = None
+                return entry[0]
+            return set_proxies.find_proxy(value)
+
+        setattr(self, "persistent_id", _native.make_persistent_id_filter(find_persistent_id, module_objects))
 
     def reduce_instance(self, value: Any) -> Any:
         return self.generator_reductions.get(id(value)) or super().reduce_instance(value)
-
-    def persistent_id(self, value: Any) -> Any:
-        if entry := self.module_objects.get(id(value)):
-            self.imported_names[entry[0][0][0]] = None
-            return entry[0]
-        return self.set_proxies.find_proxy(value)
 
     def make_namespace_call(self, module: Any, variables: tuple[tuple[str, Any], ...]) -> Call:
         return Call(get_script_namespace if module is sys.modules["__main__"] else make_namespace, variables)

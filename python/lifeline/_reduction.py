@@ -13,7 +13,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import BuiltinFunctionType, GenericAlias, MemberDescriptorType, ModuleType, UnionType
+from types import BuiltinFunctionType, FunctionType, GenericAlias, MemberDescriptorType, ModuleType, UnionType
 from typing import Any
 
 SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes)
@@ -267,12 +267,30 @@ def get_module_member(module_name: str, name: str) -> Any:
     return getattr(importlib.import_module(module_name), name)
 
 
+def make_exception(kind: Any, arguments: tuple[Any, ...]) -> Any:
+    base = get_type_traits(kind).base
+    exception = base.__new__(kind, *arguments)
+    base.__init__(exception, *arguments)
+    return exception
+
+
+def has_unsuitable_constructor(kind: Any) -> bool:
+    """The reduction of a built-in exception passes `args` to an `__init__` that may have other parameters."""
+    return (
+        issubclass(kind, BaseException)
+        and isinstance(kind.__init__, FunctionType)
+        and not any(isinstance(method, FunctionType) for method in (kind.__reduce__, kind.__reduce_ex__))
+    )
+
+
 def call_reducer(value: Any, protocol: int) -> Any:
     kind = type(value)
     if kind is LRU_CACHE_TYPE and not is_importable(value):
         return reduce_cached_function(value)
     if kind is functools.cached_property:  # Before Python 3.12, it holds a lock.
         return kind, (value.func,), {"attrname": value.attrname}
+    if issubclass(kind, functools.partialmethod):  # Since Python 3.14, its `__new__` needs the function.
+        return make_instance, (kind, object, ()), vars(value)
     if kind is weakref.WeakKeyDictionary:  # The cache of `functools.singledispatch`.
         return kind, (), None, None, iter(list(value.items()))
     if issubclass(kind, enum.Enum) and kind._member_map_.get(value._name_) is value:  # Its value may change.
@@ -281,6 +299,9 @@ def call_reducer(value: Any, protocol: int) -> Any:
         return get_module_member, ("dataclasses", DATACLASS_SENTINEL_NAMES[id(value)])
     reducers = import_cloudpickle().CloudPickler.dispatch_table
     reducer = reducers.get(ModuleType if issubclass(kind, ModuleType) else kind)
+    if not reducer and has_unsuitable_constructor(kind):
+        _, arguments, *states = value.__reduce_ex__(protocol)
+        return make_exception, (kind, arguments), *states
     return reducer(value) if reducer else value.__reduce_ex__(protocol)
 
 

@@ -1,19 +1,29 @@
 """Pickles refer to an object that every process already has, since a copy would lose its identity.
 
 A reference is a root, and the steps that lead from there to the object. The root is a variable of one of the
-caller's own modules. An object of the search has SEARCH_ROOT, and its index in the memo of that pickle.
+caller's own modules. An object of the search has SEARCH_ROOT, and its index in the memo of that pickle. One
+in the value of a `cached_property` has instead the reference of the owner, the property's name, and its key.
 """
 
 import collections
 import enum
 import functools
 import importlib
-from collections.abc import Callable, Container, Iterable
+import zlib
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from . import _native
-from ._reduction import SCALAR_TYPES, is_exact_array, is_importable, is_user_class, list_slots
+from ._description import encode_flat_value, hash_array, is_flat
+from ._reduction import (
+    SCALAR_TYPES,
+    is_exact_array,
+    is_importable,
+    is_user_class,
+    list_attributes,
+    list_slots,
+)
 from ._sets import BASE_SET_TYPES
 
 SEARCH_ROOT = ("",)
@@ -23,7 +33,7 @@ SEQUENCE_TYPES = (list, tuple, collections.deque, set, frozenset)  # Sets have t
 
 # The names of the module, of the enclosing classes and of the variable.
 Root = tuple[str, ...]
-Step = int | str
+Step = Any  # An index or a name, except in the reference of a cached object.
 Reference = tuple[Root, tuple[Step, ...]]
 ObjectIndex = dict[int, tuple[Reference, Any]]  # By id.
 
@@ -123,6 +133,28 @@ def has_identity(value: Any) -> bool:
     return getattr(kind, "__hash__") in (None, object.__hash__) or is_user_class(kind)
 
 
+def is_plain_data(value: Any) -> bool:
+    if is_exact_array(value):
+        return not value.dtype.hasobject
+    return is_flat(value if type(value) is list else [value])
+
+
+def compute_instance_keys(instances: list[Any]) -> Iterator[tuple[int, int]]:
+    """Yield a hash of the plain data of each, and its index among those with that hash.
+
+    Their order alone could come from a set, and so differ between the processes that compute them.
+    """
+    counts = collections.Counter[int]()
+    for instance in instances:
+        fields = [
+            (name, hash_array(part) if is_exact_array(part) else part)
+            for name, part in sorted(list_attributes(instance).items())
+            if is_plain_data(part)
+        ]
+        counts[digest := zlib.crc32(encode_flat_value([type(instance).__name__, *fields]))] += 1
+        yield digest, counts[digest]
+
+
 class InitialObjects:
     """The objects that precede the tasks in each process. A task refers to them while they are unchanged."""
 
@@ -131,6 +163,9 @@ class InitialObjects:
         self.objects: dict[Reference, Any] = {}
         self.references: dict[int, Reference] = {}  # By id.
         self.new_objects: list[Any] = []  # Those without a snapshot.
+        # By id. Each process computes its own, so tasks get copies, which are equal to those.
+        self.cached_references: dict[int, Reference] = {}
+        self.prepare_worker: Callable[[], Any] = lambda: None  # A cached property may need `make_worker`.
 
     def add_objects(self, entries: Iterable[tuple[Reference, Any]]) -> None:
         for reference, value in entries:
@@ -146,13 +181,40 @@ class InitialObjects:
         self.has_search = True
         self.add_objects(entries)
 
+    def add_cached_value(self, owner: Any, name: str, value: Any) -> None:
+        instances = _native.add_cached_value(owner, name, value)
+        if instances and (owner_reference := self.find_any_reference(owner)):
+            for instance, key in zip(instances, compute_instance_keys(instances)):
+                self.cached_references[id(instance)] = reference = SEARCH_ROOT, (owner_reference, name, *key)
+                self.objects[reference] = instance
+
+    def find_any_reference(self, value: Any) -> Reference | None:
+        return self.references.get(id(value)) or self.cached_references.get(id(value))
+
     def find_object(self, reference: Reference) -> Any:
         """Return None for an object of the search in the caller, which reads an exception or a table."""
         if reference not in self.objects and reference[0] != SEARCH_ROOT:
             importlib.import_module(reference[0][0])
             if reference not in self.objects:
                 return make_resolver()(reference)
+        elif reference not in self.objects and len(reference[1]) > 1 and self.has_search:
+            self.prepare_worker()
+            getattr(self.find_object(reference[1][0]), reference[1][1], None)
         return self.objects.get(reference)
 
 
 initial_objects = InitialObjects()
+
+
+@functools.cache
+def observe_cached_properties() -> None:
+    """Record each value when it is computed, since nothing could tell a later change from that state."""
+    get_value = functools.cached_property.__get__
+
+    def get_and_record_value(descriptor: Any, instance: Any, owner: Any = None) -> Any:
+        value = get_value(descriptor, instance, owner)
+        if instance is not None:
+            initial_objects.add_cached_value(instance, descriptor.attrname, value)
+        return value
+
+    setattr(functools.cached_property, "__get__", get_and_record_value)

@@ -50,6 +50,16 @@ def is_user_file(path: str) -> bool:
     return not is_installed and not f"{path}/".startswith((STANDARD_DIRECTORY, f"{PACKAGE_DIRECTORY}/"))
 
 
+def is_own_file(path: str) -> bool:
+    """Like is_user_file(), but not for a library of the system or of the interpreter's environment."""
+    return is_user_file(path) and not path.startswith(SYSTEM_PREFIXES)
+
+
+def is_ignored_library(file_name: str) -> bool:
+    patterns = os.environ.get("LIFELINE_IGNORED_LIBRARIES", "").split("|")
+    return any(fnmatch.fnmatch(file_name, pattern) for pattern in patterns)
+
+
 def is_excluded_module(name: str) -> bool:
     return name.partition(".")[0] in ("__main__", "__mp_main__", __package__)
 
@@ -226,10 +236,8 @@ def describe_native_libraries(
         if path.startswith(prefixes) or os.path.basename(path) in file_names
     }
     candidates.update(os.path.normpath(os.path.join(path, name)) for path in directories for name in names)
-    ignored_patterns = os.environ.get("LIFELINE_IGNORED_LIBRARIES", "").split("|")
     return {
         os.path.basename(path): (path, hash_file(path))
         for path in sorted(candidates - {path for path, _ in modules.values()})
-        if is_user_file(path) and not path.startswith(SYSTEM_PREFIXES) and is_shared_library(path)
-        if not any(fnmatch.fnmatch(os.path.basename(path), pattern) for pattern in ignored_patterns)
+        if is_own_file(path) and is_shared_library(path) and not is_ignored_library(os.path.basename(path))
     }

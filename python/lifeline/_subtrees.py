@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from . import _native
-from ._changes import ChangeWatch, LocalChangeError
+from ._changes import ChangeWatch, LocalChangeError, describe_lost_result
 from ._description import Describer, is_flat
 from ._forking import get_unqueued_time
 from ._pickling import definition_names
@@ -23,6 +23,7 @@ from ._values import Maximum, Minimum
 
 SELECTION_DURATION_S = 0.03
 MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result, or few tasks have run.
+TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much later, and is not compared.
 MIN_TASK_COUNT = 200
 MAX_PREFIX_TASK_COUNT = 2000
 VERIFIED_TASK_COUNT = 8  # Of each type. So is each later one whose number is a power of 2.
@@ -189,7 +190,18 @@ class SubtreeSelector(SubtreeSolver):
         self.failure_count = self.task_count = 0
         self.task_counts: collections.Counter[Any] = collections.Counter()  # By the types of the parts.
         self.has_mutable_tasks = False
-        self.start_time = get_unqueued_time()
+        self.deadline = get_unqueued_time() + 0.9 * TIMEOUT_S
+        self.restart_clock()
+
+    def restart_clock(self) -> None:
+        self.start_time = self.step_time = get_unqueued_time()
+        self.longest_step_s = 0.0
+
+    def measure_duration(self) -> float:
+        """Omit the longest task, which may have filled a cache or compiled a function for all others."""
+        previous_time, self.step_time = self.step_time, get_unqueued_time()
+        self.longest_step_s = max(self.longest_step_s, self.step_time - previous_time)
+        return self.step_time - self.start_time - self.longest_step_s
 
     def add_child(self, task: Any, is_keyed: bool) -> None:
         super().add_child(task, is_keyed)
@@ -206,7 +218,7 @@ class SubtreeSelector(SubtreeSolver):
         has_result = self.samples and (self.kind == "fold" or summarizer.sums or summarizer.ranked_values)
         is_sufficient = has_result and self.task_count >= MIN_TASK_COUNT
         duration_s = SELECTION_DURATION_S if is_sufficient else MAX_SELECTION_DURATION_S
-        if get_unqueued_time() - self.start_time > duration_s:
+        if self.measure_duration() > duration_s or self.step_time + self.longest_step_s > self.deadline:
             raise SelectionEnded
         self.task_count += 1
         sample = dump_task((self.context.round, task))
@@ -232,20 +244,16 @@ def select_samples(
     selector = SubtreeSelector(kind, methods)
     try:
         selector.add_child(selector.make_root(), True)
-        watch, selector.start_time = make_watch(), get_unqueued_time()
+        watch = make_watch()
+        selector.restart_clock()
         with contextlib.suppress(SelectionEnded):
             while selector.keyed_tasks:
                 selector.solve_subtree(_native.restore_task(*selector.keyed_tasks.pop()))
     except (Refusal, LocalChangeError) as error:
         return str(error)
-    duration_s = get_unqueued_time() - selector.start_time
+    duration_s = selector.measure_duration()
     if change := next(watch.list_changes(), None):
-        return (
-            f"the tasks change `{change.name}`, which `report` or the caller reads afterwards. Each worker "
-            "has its own copy of the search and of the global variables, so that change would be lost. "
-            "Collect results with `context.add`, or return them from `visit`. If no result depends on it, "
-            "pass compare_with_caller=False"
-        )
+        return describe_lost_result(change)
     has_changed_objects = bool(_native.list_changed_objects(list(initial_objects.objects.values())))
     return Selection(
         selector.samples, selector.task_count, duration_s, selector.has_mutable_tasks, has_changed_objects

@@ -57,7 +57,9 @@ class TaskPickler(Pickler):
         self.set_proxies = SetProxies()
 
     def find_reference(self, value: Any) -> Reference | None:
-        reference = initial_objects.references.get(id(value))
+        return self.accept_reference(initial_objects.references.get(id(value)))
+
+    def accept_reference(self, reference: Reference | None) -> Reference | None:
         if reference is None or reference[0] != SEARCH_ROOT:
             return reference
         self.has_search_reference = True
@@ -82,7 +84,7 @@ class TaskPickler(Pickler):
             return reduce_array(value)
         is_initial = id(value) in initial_objects.references
         reduction = reduce_object(value, 5, get_type_traits(type(value)).cached_names if is_initial else ())
-        reference = self.find_reference(get_original(value))
+        reference = self.accept_reference(initial_objects.find_any_reference(get_original(value)))
         if reference is None or isinstance(reduction, str):
             return reduction
         return make_equal_copy, (reference, *reduction[:2]), *reduction[2:]

@@ -10,12 +10,12 @@ from typing import Any
 MIN_SYSTEM_ENTROPY = 2**64  # NumPy takes 128 bits from the system.
 
 
-def find_unseeded_generator() -> Any:
-    """Return the global bit generator of NumPy, unless `numpy.random.seed` has removed its seed sequence."""
-    if "numpy.random" not in sys.modules:
-        return None
-    generator = sys.modules["numpy.random"].mtrand._rand._bit_generator
-    return generator if generator._seed_seq is not None else None
+def has_integer_seed(generator: Any) -> bool:
+    """`numpy.random.seed` stores that first. Any other state may come from a call without a seed."""
+    key = generator.state["state"].get("key")
+    if key is None:
+        return False
+    return bool((sys.modules["numpy.random"].RandomState(int(key[0])).get_state()[1] == key).all())
 
 
 def is_unused(generator: Any) -> bool:
@@ -36,8 +36,11 @@ class ForkPolicy:
         """Return False if each worker must load the search itself. Python reseeds `random` in a fork."""
         if self.has_process_state:  # It may be a generator or a scratch directory.
             return False
-        if (generator := find_unseeded_generator()) is None:
+        if "numpy.random" not in sys.modules:
             return True
+        generator = sys.modules["numpy.random"].mtrand._rand._bit_generator
+        if generator._seed_seq is None:  # `numpy.random.seed` has removed it.
+            return has_integer_seed(generator)
         if not is_unused(generator):
             return False
         template_pid = os.getpid()

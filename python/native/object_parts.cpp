@@ -8,6 +8,7 @@
 #include <cstring>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 
 namespace lifeline::python {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr int max_immutable_depth = 8;
 constexpr Py_ssize_t min_remembered_size = 32;
 constexpr std::size_t remembered_object_count = 256;
+constexpr int contiguous_flags =
+    py::detail::npy_api::NPY_ARRAY_C_CONTIGUOUS_ | py::detail::npy_api::NPY_ARRAY_F_CONTIGUOUS_;
 
 const Layout immutable_layout;
 const Layout tuple_layout{.category = Category::tuple};
@@ -32,12 +35,22 @@ Layout classify_type(PyTypeObject* type) {
   static const py::handle classify = import_attribute("lifeline._copying", "classify_type");
   const py::tuple fields = classify(py::handle(reinterpret_cast<PyObject*>(type)));
   Layout layout{.category = static_cast<Category>(fields[0].cast<int>()),
-                .cached_names = py::object(fields[2]).release(),
-                .has_plain_identity = fields[3].cast<bool>()};
+                .has_plain_identity = fields[2].cast<bool>(),
+                .has_exact_reduction = fields[3].cast<bool>()};
   for (const py::handle slot : fields[1]) {
     layout.slot_offsets.push_back(reinterpret_cast<PyMemberDescrObject*>(slot.ptr())->d_member->offset);
   }
+  if (layout.category == Category::frozen_instance && fields[4].cast<bool>()) {
+    auto* const mutable_layout = new Layout(layout);
+    mutable_layout->category = Category::instance;
+    layout.mutable_layout = mutable_layout;
+  }
   return layout;
+}
+
+std::unordered_set<PyObject*>& get_mutable_frozen_instances() {
+  static auto& instances = *new std::unordered_set<PyObject*>();
+  return instances;
 }
 
 const Layout& get_type_layout(PyTypeObject* type) {
@@ -70,6 +83,7 @@ const Layout& get_array_layout(PyObject* array, const Layout& layout) {
   if (std::string_view("biufcSUmM").find(kind) == std::string_view::npos) {
     return reducible_layout;
   }
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): layouts are never freed.
   return is_read_only(array) ? immutable_layout : layout;
 }
 
@@ -195,7 +209,16 @@ const Layout& get_layout(PyObject* object) {
     const py::object dict = find_instance_dict(object);
     return dict && PyDict_GET_SIZE(dict.ptr()) != 0 ? reducible_layout : layout;
   }
+  if (layout.mutable_layout != nullptr && get_mutable_frozen_instances().contains(object)) [[unlikely]] {
+    return *layout.mutable_layout;
+  }
   return layout.category == Category::array ? get_array_layout(object, layout) : layout;
+}
+
+void allow_cached_changes(PyObject* object) {
+  if (get_layout(object).mutable_layout != nullptr) {
+    get_mutable_frozen_instances().insert(object);
+  }
 }
 
 void append_parts(PyObject* object, const Layout& layout, Parts& parts) {
@@ -261,6 +284,19 @@ py::object copy_array(PyObject* array) {
   return take_reference(PyObject_CallMethodNoArgs(array, method_name));
 }
 
+std::size_t hash_array(PyObject* array) {
+  const py::handle source = array;
+  const auto* fields = py::detail::array_proxy(array);
+  const py::bytes copy =
+      (fields->flags & contiguous_flags) != 0 ? py::bytes() : py::bytes(source.attr("tobytes")());
+  const std::string_view bytes =
+      (fields->flags & contiguous_flags) != 0
+          ? std::string_view(fields->data, source.attr("nbytes").cast<std::size_t>())
+          : std::string_view(copy);
+  const py::tuple form = py::make_tuple(source.attr("shape"), source.attr("strides"), source.attr("dtype"));
+  return std::hash<std::string_view>()(bytes) ^ static_cast<std::size_t>(py::hash(form));
+}
+
 bool has_same_elements(PyObject* array, PyObject* other_array) {
   const auto* left = py::detail::array_proxy(array);
   const auto* right = py::detail::array_proxy(other_array);
@@ -271,8 +307,6 @@ bool has_same_elements(PyObject* array, PyObject* other_array) {
       (left->descr != right->descr && !py::handle(left->descr).equal(py::handle(right->descr)))) {
     return false;
   }
-  constexpr int contiguous_flags =
-      py::detail::npy_api::NPY_ARRAY_C_CONTIGUOUS_ | py::detail::npy_api::NPY_ARRAY_F_CONTIGUOUS_;
   if ((left->flags & right->flags & contiguous_flags) == 0) {
     return py::handle(array).attr("tobytes")().equal(py::handle(other_array).attr("tobytes")());
   }

@@ -24,8 +24,10 @@ enum class Category : std::uint8_t {
 struct Layout {
   Category category = Category::immutable;
   std::vector<Py_ssize_t> slot_offsets;
-  py::handle cached_names;          ///< The set of the names of its `functools.cached_property` members.
   bool has_plain_identity = false;  ///< An instance is equal only to itself.
+  bool has_exact_reduction = true;  ///< Its class is the user's or a container, and not a library's.
+  /// For a frozen instance with a `cached_property`: the layout after allow_cached_changes().
+  const Layout* mutable_layout = nullptr;
 };
 
 using Parts = std::vector<py::object>;
@@ -47,6 +49,9 @@ py::object find_instance_dict(PyObject* instance);
 
 const Layout& get_layout(PyObject* object);
 
+/// Treats a frozen instance with a `cached_property` as mutable, like its values. It must never be freed.
+void allow_cached_changes(PyObject* object);
+
 /// The parts of a dict are its keys and values in turn. Those of an instance are its slots, which may be
 /// null, and then those of its dict. A reducible object has none if all copies share it.
 void append_parts(PyObject* object, const Layout& layout, Parts& parts);
@@ -61,6 +66,8 @@ void remember_immutable(PyObject* object);
 py::object copy_scalar_container(PyObject* object);
 
 py::object copy_array(PyObject* array);
+/// Covers the shape, the type and the elements.
+std::size_t hash_array(PyObject* array);
 bool has_same_elements(PyObject* array, PyObject* other_array);
 
 /// The copy has the hash table of `set`, and therefore its order.

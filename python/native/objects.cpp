@@ -1,6 +1,10 @@
 // The operations behind the classes of `objects.py`. Each takes a context or a Client, and the object's name.
 #include <pybind11/stl.h>
+#include <unistd.h>
 
+#include <csignal>
+
+#include "client/wait_check.hpp"
 #include "lifeline/cache.hpp"
 #include "lifeline/client.hpp"
 #include "python_context.hpp"
@@ -261,7 +265,23 @@ void define_cache(py::module_ module) {
              });
 }
 
+/// A handler of the user could use the waiting Client, so it runs after the operation.
+bool has_keyboard_interrupt() {
+  if (::gettid() != ::getpid()) {
+    return false;
+  }
+  const py::gil_scoped_acquire lock;
+  if (PyOS_InterruptOccurred() == 0) {
+    return false;
+  }
+  const py::handle signals = PyImport_AddModule("_signal");  // An import would run the other handlers.
+  const bool has_default_handler = signals.attr("getsignal")(SIGINT).is(signals.attr("default_int_handler"));
+  PyErr_SetInterrupt();  // PyOS_InterruptOccurred() has cleared it.
+  return has_default_handler;
+}
+
 std::unique_ptr<Client> make_client(const std::string& job_directory, double timeout_s, bool is_monitor) {
+  detail::set_wait_check(has_keyboard_interrupt);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(timeout_s));
   return std::make_unique<Client>(
       ClientOptions{.job_directory = job_directory, .timeout = timeout, .is_monitor = is_monitor});
@@ -271,6 +291,9 @@ void translate_object_error(std::exception_ptr exception) {  // NOLINT(performan
   try {
     std::rethrow_exception(std::move(exception));
   } catch (const ObjectError& error) {
+    if (!methods.make_root && PyErr_CheckSignals() != 0) {  // Ctrl-C has ended the wait of a client.
+      return;
+    }
     static const py::handle type = import_attribute("lifeline._errors", "ObjectError");
     PyErr_SetObject(type.ptr(), py::make_tuple(error.get_name(), error.what()).ptr());
   }

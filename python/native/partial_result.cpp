@@ -56,7 +56,7 @@ struct Reporter {
   Value operator()(std::monostate /*identity*/) const { return {Integer{}}; }
   Value operator()(const Integer& sum) const { return {sum}; }
   Value operator()(double sum) const { return {sum}; }
-  Value operator()(const TopItems& top) const { return make_compound(Kind::list, top.items); }
+  Value operator()(const TopItems& top) const { return make_compound(Kind::list, top.list_best_items()); }
   Value operator()(const std::set<Value>& set) const {
     return transform_elements(Kind::set, set, std::identity());
   }
@@ -90,13 +90,18 @@ struct Reporter {
 void TopItems::combine(TopItems other) {
   require_equal(std::pair(count, keeps_least), std::pair(other.count, other.keeps_least),
                 "`count` and `least` of two TopK");
-  const auto precedes = [this](const Value& left, const Value& right) {
-    return keeps_least ? left < right : right < left;
-  };
-  for (Value& item : other.items) {
-    items.insert(std::ranges::upper_bound(items, item, precedes), std::move(item));
-    items.resize(std::min<std::size_t>(items.size(), count));
+  std::ranges::move(other.items, std::back_inserter(items));
+  if (items.size() > count && items.size() - count > count / 4) {
+    std::ranges::nth_element(items, items.begin() + static_cast<std::ptrdiff_t>(count), get_order());
+    items.resize(count);
   }
+}
+
+std::vector<Value> TopItems::list_best_items() const {
+  std::vector<Value> best_items = items;
+  std::ranges::stable_sort(best_items, get_order());
+  best_items.resize(std::min<std::size_t>(best_items.size(), count));
+  return best_items;
 }
 
 void ResultSequence::combine(ResultSequence other) {

@@ -15,9 +15,18 @@ struct PartialResult;
 struct TopItems {
   std::uint64_t count = 0;
   bool keeps_least = false;
-  std::vector<Value> items;
+  std::vector<Value> items;  ///< In any order, and up to a quarter more than `count`.
 
   void combine(TopItems other);
+
+  /// Returns the best `count` items, with the best first.
+  [[nodiscard]] std::vector<Value> list_best_items() const;
+
+ private:
+  [[nodiscard]] auto get_order() const {
+    return
+        [this](const Value& left, const Value& right) { return keeps_least ? left < right : right < left; };
+  }
 };
 
 /// A list or a tuple, which is combined by index.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <string_view>
 #include <unordered_map>
-#include <unordered_set>
 
 namespace lifeline::python {
 namespace {
@@ -17,11 +17,23 @@ std::unordered_map<PyObject*, Snapshot>& get_snapshots() {
   return snapshots;
 }
 
+py::list& get_copied_objects() {
+  static auto& objects = *new py::list();
+  return objects;
+}
+
+std::uint64_t make_check_number() {
+  static std::uint64_t check_count = 0;
+  return ++check_count;
+}
+
 /// An object without a reduction, such as a lock, has no parts.
 void record_parts(Snapshot& snapshot) try {
   snapshot.layout = &get_layout(snapshot.object.ptr());
   append_parts(snapshot.object.ptr(), *snapshot.layout, snapshot.parts);
-  if (snapshot.layout->category == Category::array) {
+  if (snapshot.layout->category == Category::array && snapshot.is_cached) {
+    snapshot.array_hash = hash_array(snapshot.object.ptr());
+  } else if (snapshot.layout->category == Category::array) {
     snapshot.array_copy = copy_array(snapshot.object.ptr());
   }
 } catch (const py::error_already_set& error) {
@@ -84,15 +96,15 @@ bool has_same_list_elements(PyObject* list, const Parts& parts) {
                       static_cast<const void*>(parts.data()), parts.size() * sizeof(PyObject*)) == 0);
 }
 
-/// Compares `dict` with the parts from `index` on. It may have further entries with `cached_names`.
+/// Compares `dict` with the parts from `index` on. It may have further entries of `cached_values`.
 bool has_same_entries(PyObject* dict, const Snapshot& snapshot, std::size_t index, int depth) {
   const Parts& parts = snapshot.parts;
-  const py::handle cached_names = snapshot.layout->cached_names;
   PyObject* key = nullptr;
   PyObject* value = nullptr;
   for (Py_ssize_t position = 0; dict != nullptr && PyDict_Next(dict, &position, &key, &value) != 0;) {
     if (index == parts.size()) {
-      if (PySet_Contains(cached_names.ptr(), key) != 1) {
+      const py::object& cached_values = snapshot.cached_values;
+      if (!cached_values || !is_equal_part(value, PyDict_GetItem(cached_values.ptr(), key), depth)) {
         return false;
       }
     } else if (is_equal_part(key, parts[index].ptr(), depth) &&
@@ -134,7 +146,8 @@ bool has_same_state(PyObject* object, const Snapshot& snapshot, int depth) {
   const bool is_original = object == snapshot.object.ptr();
   switch (snapshot.layout->category) {
     case Category::array:
-      return has_same_elements(object, snapshot.array_copy.ptr());
+      return snapshot.is_cached ? hash_array(object) == snapshot.array_hash
+                                : has_same_elements(object, snapshot.array_copy.ptr());
     case Category::dict:
       return PyDict_GET_SIZE(object) * 2 == std::ssize(snapshot.parts) &&
              has_same_entries(object, snapshot, 0, depth);
@@ -151,20 +164,26 @@ bool has_same_state(PyObject* object, const Snapshot& snapshot, int depth) {
   }
 }
 
-}  // namespace
+/// A library's object in a cached value is a resource of its process, such as a solver.
+bool needs_snapshot(PyObject* part, bool is_cached) {
+  return !is_immutable(part) &&
+         (!is_cached || get_layout(part).has_exact_reduction || find_snapshot(part) != nullptr);
+}
 
-void take_snapshots(const py::list& objects) {
+/// Returns the new snapshots, of `objects` and of their parts.
+std::vector<Snapshot*> add_snapshots(py::handle objects, bool is_cached) {
   std::vector<Snapshot*> added;
   const auto add_snapshot = [&](py::handle object) -> Snapshot& {
     const auto [entry, is_new] = get_snapshots().try_emplace(object.ptr());
     if (is_new) {
       entry->second.object = py::reinterpret_borrow<py::object>(object);
+      entry->second.is_cached = is_cached;
       added.push_back(&entry->second);
     }
     return entry->second;
   };
   for (const py::handle object : objects) {
-    add_snapshot(object).is_initial = true;
+    add_snapshot(object).is_initial |= !is_cached;
   }
   std::vector<Snapshot*> mutable_snapshots;
   for (std::size_t index = 0; index < added.size(); ++index) {  // NOLINT(modernize-loop-convert): it grows.
@@ -174,7 +193,7 @@ void take_snapshots(const py::list& objects) {
     const bool is_reduction = snapshot.layout->category == Category::reducible;
     for (std::size_t part_index = is_reduction ? arguments_index : 0; part_index < snapshot.parts.size();
          ++part_index) {
-      if (const py::object& part = snapshot.parts[part_index]; !is_immutable(part.ptr())) {
+      if (const py::object& part = snapshot.parts[part_index]; needs_snapshot(part.ptr(), is_cached)) {
         Snapshot& child = add_snapshot(part);
         snapshot.children.push_back(&child);
         child.holders.push_back(&snapshot);
@@ -189,6 +208,75 @@ void take_snapshots(const py::list& objects) {
   for (Snapshot* snapshot : added) {
     std::erase_if(snapshot->children, [](const Snapshot* child) { return child->is_constant; });
   }
+  return added;
+}
+
+/// Calls `visit` for the snapshot of each attribute of an instance whose name is in the set `names`.
+void visit_named_attributes(const Snapshot& snapshot, py::handle names, const auto& visit) {
+  const Parts& parts = snapshot.parts;
+  const std::size_t slot_count = snapshot.layout->slot_offsets.size();
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    if (index < slot_count) {
+      visit(find_snapshot(parts[index].ptr()));
+    } else if (PySet_Contains(names.ptr(), parts[index++].ptr()) == 1) {
+      visit(find_snapshot(parts[index].ptr()));
+    }
+  }
+  if (snapshot.cached_values) {
+    for (const auto [name, value] : py::reinterpret_borrow<py::dict>(snapshot.cached_values)) {
+      if (PySet_Contains(names.ptr(), name.ptr()) == 1) {
+        visit(find_snapshot(value.ptr()));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void take_snapshots(const py::list& objects) {
+  for (const py::handle object : objects) {
+    allow_cached_changes(object.ptr());
+  }
+  add_snapshots(objects, false);
+}
+
+py::list add_cached_value(py::handle owner, py::handle name, py::handle value) {
+  py::list instances;
+  Snapshot* const holder = find_snapshot(owner.ptr());
+  if (holder == nullptr || (holder->cached_values && holder->cached_values.contains(name))) {
+    return instances;
+  }
+  holder->cached_values = holder->cached_values ? holder->cached_values : py::dict();
+  holder->cached_values[name] = value;
+  if (needs_snapshot(value.ptr(), true)) {
+    for (const Snapshot* snapshot : add_snapshots(py::make_tuple(value), true)) {
+      if (snapshot->layout->has_plain_identity) {
+        instances.append(snapshot->object);
+      }
+    }
+    Snapshot& child = *find_snapshot(value.ptr());
+    child.holders.push_back(holder);
+    holder->children.push_back(&child);
+  }
+  return instances;
+}
+
+void record_copy(Snapshot& snapshot) {
+  if (!std::exchange(snapshot.has_copy, true)) {
+    get_copied_objects().append(snapshot.object);
+  }
+}
+
+py::list take_copied_objects() {
+  return std::exchange(get_copied_objects(), py::list());
+}
+
+py::list list_holders(py::handle object) {
+  py::list holders;
+  if (const Snapshot* snapshot = find_snapshot(object.ptr())) {
+    std::ranges::for_each(snapshot->holders, [&](const Snapshot* holder) { holders.append(holder->object); });
+  }
+  return holders;
 }
 
 Snapshot* find_snapshot(PyObject* object) {
@@ -196,11 +284,10 @@ Snapshot* find_snapshot(PyObject* object) {
   return entry == get_snapshots().end() ? nullptr : &entry->second;
 }
 
-py::list list_changed_objects(const py::list& roots) {
+py::list list_changed_objects(const py::list& roots, py::handle names) {
   std::vector<const Snapshot*> pending;
-  std::unordered_set<const Snapshot*> visited;
-  const auto add_snapshot = [&](const Snapshot* snapshot) {
-    if (snapshot != nullptr && visited.insert(snapshot).second) {
+  const auto add_snapshot = [&pending, number = make_check_number()](Snapshot* snapshot) {
+    if (snapshot != nullptr && std::exchange(snapshot->check_number, number) != number) {
       pending.push_back(snapshot);
     }
   };
@@ -214,7 +301,12 @@ py::list list_changed_objects(const py::list& roots) {
     if (!has_same_state(snapshot.object.ptr(), snapshot, 0)) {
       changed.append(snapshot.object);
     }
-    std::ranges::for_each(snapshot.children, add_snapshot);
+    const Layout& layout = *snapshot.layout;
+    if (!names.is_none() && layout.category == Category::instance && layout.has_exact_reduction) {
+      visit_named_attributes(snapshot, names, add_snapshot);
+    } else {
+      std::ranges::for_each(snapshot.children, add_snapshot);
+    }
   }
   return changed;
 }
@@ -228,8 +320,7 @@ py::list list_initial_parts(py::handle object, py::handle missing) {
 }
 
 bool ChangeCheck::is_changed(Snapshot& snapshot) {
-  static std::uint64_t check_count = 0;
-  number_ = number_ != 0 ? number_ : ++check_count;
+  number_ = number_ != 0 ? number_ : make_check_number();
   if (snapshot.is_constant || std::exchange(snapshot.check_number, number_) == number_) {
     return snapshot.is_changed;
   }

@@ -11,9 +11,13 @@ struct Snapshot {
   const Layout* layout = nullptr;
   Parts parts;
   py::object array_copy;
+  std::size_t array_hash = 0;       ///< Replaces `array_copy` with `is_cached`, since nothing restores that.
+  py::object cached_values;         ///< Null, or the first value of each filled `cached_property`, by name.
   std::vector<Snapshot*> children;  ///< Those of its parts that are not constant.
   std::vector<Snapshot*> holders;
   bool is_initial = false;  ///< Every process has the object, so a task can refer to it.
+  bool is_cached = false;   ///< It belongs to the value of a `cached_property`, and only to this process.
+  bool has_copy = false;    ///< A task has got a copy of it.
   bool is_constant = true;  ///< Nothing that it reaches can change.
   bool is_changed = false;  ///< Something that it reaches had changed in the check with `check_number`.
   std::uint64_t check_number = 0;
@@ -22,10 +26,24 @@ struct Snapshot {
 /// Records the states of the initial objects in the list `objects`.
 void take_snapshots(const py::list& objects);
 
+/// Records the state of `value`, which the `cached_property` `name` of `owner` has just computed, unless
+/// `owner` has no snapshot. Returns its new instances that are equal only to themselves.
+py::list add_cached_value(py::handle owner, py::handle name, py::handle value);
+
 Snapshot* find_snapshot(PyObject* object);
 
+/// Notes that a task has got a copy of the object.
+void record_copy(Snapshot& snapshot);
+
+/// Returns the objects that record_copy() has got for the first time since the previous call.
+py::list take_copied_objects();
+
+/// Returns the objects that held `object` as a part when their snapshots were taken.
+py::list list_holders(py::handle object);
+
 /// Returns the objects below `roots` that differ from their snapshots in themselves, and not only in a part.
-py::list list_changed_objects(const py::list& roots);
+/// Unless `names` is None, it enters only the attributes in that set of an instance of the user's classes.
+py::list list_changed_objects(const py::list& roots, py::handle names);
 
 /// Returns the parts in the snapshot of `object`, with `missing` for an empty slot.
 py::list list_initial_parts(py::handle object, py::handle missing);
@@ -33,8 +51,8 @@ py::list list_initial_parts(py::handle object, py::handle missing);
 /// Compares each object at most once, so no user code may run between its calls.
 class ChangeCheck {
  public:
-  /// Whether the object, or one that it reaches, differs from its snapshot. A filled `cached_property` does
-  /// not.
+  /// Whether the object, or one that it reaches, differs from its snapshot. A `cached_property` does not
+  /// while it has the value that it first computed.
   bool is_changed(Snapshot& snapshot);
 
  private:

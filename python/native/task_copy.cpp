@@ -98,7 +98,11 @@ class Copier {
     if (--remaining_depth_ < 0) {
       throw DepthExceeded();
     }
-    copy_object(entry, layout, replacement_ == Replacement::initial_state ? snapshot : nullptr);
+    const bool is_cached = snapshot != nullptr && snapshot->is_cached;
+    copy_object(entry, layout, replacement_ == Replacement::initial_state && !is_cached ? snapshot : nullptr);
+    if (snapshot != nullptr && (snapshot->is_initial || (is_cached && layout.has_plain_identity))) {
+      record_copy(*snapshot);
+    }
     ++remaining_depth_;
     return entry.copy;
   }
@@ -354,7 +358,10 @@ TaskCopy make_canonical_copy(const TaskCopy& task) {
 
 void define_task_copies(py::module_& module) {
   module.def("take_snapshots", take_snapshots);
-  module.def("list_changed_objects", list_changed_objects);
+  module.def("add_cached_value", add_cached_value);
+  module.def("take_copied_objects", take_copied_objects);
+  module.def("list_holders", list_holders);
+  module.def("list_changed_objects", list_changed_objects, py::arg("roots"), py::arg("names") = py::none());
   module.def("list_initial_parts", list_initial_parts);
   module.def("copy_task", [](py::handle task) { return convert_to_pair(copy_task(task)); });
   module.def("restore_task", [](py::object task, py::list references) {

@@ -57,6 +57,7 @@ const Value& get_compared_value(const Value& value) {
   const auto* compound = std::get_if<Compound>(&value.data);
   const bool is_subclass = compound != nullptr && compound->kind == Compound::Kind::object &&
                            std::get<std::string>(compound->elements.at(0).data) == "subclass";
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): no caller passes a temporary.
   return is_subclass ? compound->elements.at(1) : value;
 }
 
@@ -110,6 +111,7 @@ Value make_compound(Compound::Kind kind, std::vector<Value> elements) {
   if (kind == Compound::Kind::set || kind == Compound::Kind::dict) {
     // Only the keys of a dict are free of NaNs.
     std::ranges::sort(elements, std::less(), [kind](const Value& element) -> const Value& {
+      // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `element` is in `elements`.
       return kind == Compound::Kind::set ? element : std::get<Compound>(element.data).elements.at(0);
     });
   }

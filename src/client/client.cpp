@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/object_connection.hpp"
+#include "client/wait_check.hpp"
 #include "object_access/call_window.hpp"
 #include "object_access/spin_waiter.hpp"
 #include "object_store/object_names.hpp"
@@ -22,6 +23,9 @@ namespace {
 constexpr std::chrono::years max_timeout{100};
 
 constexpr auto background_interval = std::chrono::milliseconds(10);
+constexpr auto wait_check_interval = std::chrono::milliseconds(50);
+
+constinit std::atomic<bool (*)()> wait_check = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
 
 /// Differs between a process and each of its descendants. Unlike getpid(), it costs no system call.
 std::uint32_t get_fork_count() {
@@ -111,6 +115,10 @@ class JobKeyVersion final : public detail::KeyVersionSource {
 };
 
 }  // namespace
+
+void detail::set_wait_check(bool (*check)()) {
+  wait_check = check;
+}
 
 /// A waiting caller runs the event loop itself, which spares two thread switches per operation. A background
 /// thread runs it in between, to follow the membership.
@@ -212,8 +220,14 @@ class Client::Executor final : public detail::CallExecutor {
       run_handlers(false);
       return call.is_done != 0;
     });
-    while (call.is_done == 0) {
-      run_handlers(true);
+    bool (*const check)() = wait_check;
+    for (auto check_time = std::chrono::steady_clock::now(); call.is_done == 0; run_handlers(true)) {
+      if (check != nullptr && std::chrono::steady_clock::now() >= check_time + wait_check_interval) {
+        if (check()) {
+          return connection_.fail_calls("the caller has interrupted the wait");
+        }
+        check_time = std::chrono::steady_clock::now();
+      }
     }
   }
 

@@ -66,6 +66,12 @@ void NodeConnection::send_current_exception(const TaskOrigin* origin) {
   send_message(std::move(exception));
 }
 
+void NodeConnection::verify_state() const {
+  if (hooks_->verify_state) {
+    hooks_->verify_state();
+  }
+}
+
 void NodeConnection::flush_output(bool includes_files) const {
   if (hooks_->flush_output) {
     hooks_->flush_output();

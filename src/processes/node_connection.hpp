@@ -24,6 +24,9 @@ class NodeConnection {
   /// Requires that an exception of user code is being handled. A std::bad_alloc ends the process.
   void send_current_exception(const TaskOrigin* origin);
 
+  /// Throws if the hooks refuse the state that the tasks have left.
+  void verify_state() const;
+
   /// Writes what user code has printed. With `includes_files`, also flushes the other streams of stdio.
   void flush_output(bool includes_files) const;
 

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "lifeline/input_file.hpp"
+#include "os/crash_handler.hpp"
 #include "os/files.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
@@ -193,7 +194,13 @@ TemplateProcess::WorkerId TemplateProcess::fork_worker(int node_socket, int work
     reap_template(exit_timeout);
   }
   if (!channel_) {
-    start_template();
+    try {
+      start_template();
+    } catch (const InputError& error) {  // As after an edit of a file. The other nodes still have the search.
+      fmt::print(stderr, "lifeline: this node exits, because it cannot restart its workers: {}\n",
+                 error.what());
+      exit_process(EXIT_FAILURE);
+    }
   }
   const auto result = ask_template<ForkResult>(
       TemplateRequest(ForkWorker{::getpriority(PRIO_PROCESS, 0), worker_count_, search_fingerprint_}),

@@ -40,7 +40,8 @@ class TemplateProcess {
   /// Runs `make_search` in the template. Throws its exception, or ProcessLost.
   SearchSummary construct_search(SharedBytes problem);
 
-  /// Requires construct_search(). `node_socket` must stay open until reap_worker(). Throws like the former.
+  /// Requires construct_search(). `node_socket` must stay open until reap_worker(). Throws like the former,
+  /// but ends the node if a new template throws InputError.
   WorkerId fork_worker(int node_socket, int worker_socket, const SharedBoundCells& cells);
 
   /// Closes the worker's connection, and returns how it has ended. It is killed after `timeout`, unless that

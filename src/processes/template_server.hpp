@@ -15,6 +15,7 @@ struct ProcessHooks {
   std::function<pid_t()> fork_process;  ///< Replaces fork().
   std::function<bool()> is_forkable;    ///< Whether workers may inherit the search that has been constructed.
   std::function<void()> flush_output;   ///< Precedes each fork, each publication and the exit.
+  std::function<void()> verify_state;   ///< Precedes each publication. Its exception counts as a task's.
   std::function<void()>
       destroy_workers;  ///< Releases the results of `make_worker` at the end of a worker process.
 };

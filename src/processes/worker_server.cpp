@@ -105,6 +105,7 @@ class WorkerServer {
         reply.held_bag = bag_->spill_and_encode(reply.released_bags);
         [[fallthrough]];
       case BagOperation::take_output:
+        connection_->verify_state();
         reply.output = {.result = bag_->take_result(),  // A split can change it without a task.
                         .solutions = bag_->take_solutions(),
                         .key_records = bag_->take_key_records(),

@@ -142,6 +142,72 @@ def test_state_that_only_a_late_task_reads_is_refused(set_native_weight):
     assert_promise(result == 7, "the node has used its own weight", result == 1)
 
 
+@pytest.mark.parametrize(
+    "statement, expression, error_name",
+    [
+        ("numpy.seterr(divide='raise')", "numpy.float64(1) / 0", "FloatingPointError"),
+        ("warnings.simplefilter('error', RuntimeWarning)", "numpy.float64(1) / 0", "RuntimeWarning"),
+        ("warnings.filterwarnings('error', 'slow', Slow)", "warnings.warn('slow', Slow)", "Slow"),
+        ("sys.set_int_max_str_digits(640)", "str(10**700)", "ValueError"),
+    ],
+)
+def test_tasks_raise_what_the_settings_of_the_caller_make_them(tmp_path, statement, expression, error_name):
+    source = f"""
+        import json, sys, warnings, lifeline, numpy
+
+        class Slow(UserWarning):
+            pass
+
+        class Failures(lifeline.Search):
+            def make_root(self):
+                return 0
+
+            def execute(self, task, context):
+                try:
+                    {expression}
+                except Exception as error:
+                    context.add({{type(error).__name__: 1}})
+
+        {statement}
+        print(json.dumps(lifeline.run(Failures(), workers=1, compare_with_caller=False).result))
+    """
+    assert run_script(tmp_path / "script.py", source) == {error_name: 1}
+
+
+def test_job_with_other_error_modes_is_refused(tmp_path):
+    search = Calls(lambda _, context: context.add(1))
+    assert lifeline.run(search, job_dir=tmp_path / "job", workers=1).result == 1
+    with numpy.errstate(over="raise"), pytest.raises(lifeline.InputError, match=r"numpy\.geterr"):
+        lifeline.run(search, job_dir=tmp_path / "job", workers=1)
+
+
+def test_random_result_is_accepted_after_a_module_has_reseeded_numpy(tmp_path):
+    write_modules(tmp_path, model="import numpy\nnumpy.random.seed()")
+    source = """
+        import lifeline, model
+
+        class Draws(lifeline.Search):
+            def make_root(self):
+                return 0
+
+            def execute(self, task, context):
+                context.add(1 + model.numpy.random.random())
+
+        print(int(lifeline.run(Draws(), workers=1).result))
+    """
+    assert run_script(tmp_path / "script.py", source) == 1
+
+
+def test_slow_first_task_does_not_end_the_comparison(set_native_weight):
+    class SlowRoot(Calls):
+        def execute(self, index, context):
+            time.sleep(0.3 if index is None else 0)
+            super().execute(index, context)
+
+    with pytest.raises(lifeline.InputError, match="is 7 here and 1 on a node"):
+        lifeline.run(SlowRoot(lambda _, context: context.add(get_native_weight())), workers=1)
+
+
 @pytest.mark.parametrize("make_buffer", [lambda: [0], lambda: numpy.zeros(1)], ids=["list", "array"])
 @pytest.mark.parametrize("base", [lifeline.Search, lifeline.Enumeration])
 @pytest.mark.parametrize("is_reused", [False, True])

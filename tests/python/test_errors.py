@@ -1,7 +1,9 @@
 """Exceptions and crashes of user code, and invalid calls."""
 
 import ctypes
+import os
 import subprocess
+import sys
 import threading
 import traceback
 
@@ -19,6 +21,9 @@ class LockError(Exception):
 
 class PairError(Exception):
     """It can be pickled, and not unpickled."""
+
+    def __reduce__(self):
+        return PairError, self.args
 
     def __init__(self, first, second):
         super().__init__(f"{first} and {second}")
@@ -118,3 +123,64 @@ def test_invalid_call_names_its_cause_and_leaves_no_directory(search, options, e
     with pytest.raises(error_type, match=message):
         lifeline.run(search, **options)
     assert list(tmp_path.iterdir()) == []
+
+
+PRINTING_SCRIPT = """
+import lifeline
+
+class Printer(lifeline.Search):
+    def make_root(self):
+        return 0
+
+    def execute(self, task, context):
+        print("a = 4.16", chr(0xC5), flush=True)
+        context.add(1)
+
+print(lifeline.run(Printer(), workers=1, compare_with_caller=False).result)
+"""
+
+
+@pytest.mark.parametrize(
+    "node_encoding, caller_encoding, letter",
+    [("latin-1", "latin-1", "\xc5"), ("utf-8", "latin-1", "\xc5"), ("utf-8", "ascii", "\\xc5")],
+)
+def test_task_may_print_a_letter_outside_ascii(tmp_path, node_encoding, caller_encoding, letter):
+    statement = f"import sys; sys.stdout.reconfigure(encoding={caller_encoding!r})"
+    (tmp_path / "script.py").write_text(statement + PRINTING_SCRIPT)
+    process = subprocess.run(
+        [sys.executable, tmp_path / "script.py"],
+        env=os.environ | {"PYTHONIOENCODING": node_encoding},
+        capture_output=True,
+        encoding=caller_encoding,
+        timeout=120,
+    )
+    assert process.stdout.splitlines() == [f"a = 4.16 {letter}", "1"], process.stderr
+
+
+class SiteError(Exception):
+    def __init__(self, site):
+        super().__init__(f"site {site} is occupied")
+        self.site = site
+
+
+class OverlapError(ValueError):
+    def __init__(self, *sites):
+        super().__init__("sites {} and {} overlap".format(*sites))
+
+
+class MissingInputError(FileNotFoundError):
+    def __init__(self, path):
+        super().__init__(2, "no input", path)
+
+
+@pytest.mark.parametrize(
+    "error_type, arguments", [(SiteError, [4]), (OverlapError, [1, 2]), (MissingInputError, ["POSCAR"])]
+)
+def test_exception_with_its_own_parameters_reaches_the_caller(error_type, arguments):
+    def raise_error(_, context):
+        raise error_type(*arguments)
+
+    with pytest.raises(error_type) as raised:
+        lifeline.run(Calls(raise_error), workers=1, compare_with_caller=False)
+    expected = error_type(*arguments)
+    assert (str(raised.value), vars(raised.value)) == (str(expected), vars(expected))

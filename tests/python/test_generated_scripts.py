@@ -40,6 +40,7 @@ def test_generated_script_matches_plain_recursion(seed, tmp_path):
     [
         Plan(DEFAULT_CHOICES, ("set_subclass",), {}),
         Plan(DEFAULT_CHOICES, ("attribute_dict",), {}),
+        Plan(DEFAULT_CHOICES, ("descriptor",), {}),
         Plan({**DEFAULT_CHOICES, "state": "classes"}, ("constant",), {"state": "module"}),
         Plan({**DEFAULT_CHOICES, "key": "generated_named_tuple"}, ("constant",), {"key": "module"}),
         Plan({**DEFAULT_CHOICES, "key": "generated_dataclass"}, ("constant",), {"key": "module"}),

@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 
 import lifeline
-from outages.known_issues.known_issue import assert_promise, mark_known_issue
 from processes import wait_until
 from support import Calls, Leaves, get_throttle_path, list_job_processes, start_node, wait_for_busy_members
 
@@ -259,15 +258,38 @@ def test_rebuilt_library_needs_accept_build(tmp_path, statements, task_statement
     assert "libenergy.so has changed" in run_python(tmp_path, "script.py")
 
 
-@mark_known_issue("the caller cannot know the library", is_deterministic=True)
-def test_rebuilt_library_that_only_a_task_finds_is_refused(tmp_path):
-    write_script(tmp_path, "ctypes.CDLL(glob.glob('./*.s?')[0]).get_weight()", "import ctypes, glob")
-    outputs = []
-    for weight in (1, 2):
-        compile_library(tmp_path / "libenergy.so", f"int get_weight() {{ return {weight}; }}")
-        outputs.append(run_python(tmp_path, "script.py"))
-    assert outputs[0] == str(LEAF_COUNT)
-    assert_promise("libenergy.so" in outputs[1], f"the call returns {outputs[1]}", outputs[1] == outputs[0])
+def write_weight(directory, weight):
+    compile_library(directory / "libenergy.so", f"int get_weight() {{ return {weight}; }}")
+    (directory / "weight.py").write_text(f"WEIGHT = {weight}" + " " * weight)
+
+
+@pytest.mark.parametrize(
+    "expression, file_name",
+    [
+        ("ctypes.CDLL(glob.glob('./*.s?')[0]).get_weight()", "libenergy.so"),
+        ("runpy.run_path(glob.glob('w*.py')[0])['WEIGHT']", "weight.py"),
+        ("(names := {}, exec(open(glob.glob('w*.py')[0]).read(), names))[0]['WEIGHT']", "weight.py"),
+    ],
+    ids=["library", "runpy", "exec"],
+)
+def test_changed_file_that_only_a_task_finds_is_refused(tmp_path, expression, file_name):
+    write_script(tmp_path, expression, "import ctypes, glob, runpy")
+    write_weight(tmp_path, 1)
+    suspend_job(tmp_path)
+    write_weight(tmp_path, 2)
+    assert f"another version of {tmp_path / file_name}" in run_python(tmp_path, "script.py")
+    assert "another version of" in run_python(tmp_path, "-c", RESUMER, "job")
+    write_weight(tmp_path, 1)
+    assert run_python(tmp_path, "script.py") == str(LEAF_COUNT)
+    write_weight(tmp_path, 2)
+    assert "InputError" in run_python(tmp_path, "script.py")
+
+
+def test_file_that_a_task_generates_is_no_part_of_the_job(tmp_path):
+    statement = "pathlib.Path('weight.py').write_text(f'WEIGHT = 1  # {time.time()}')"
+    write_script(tmp_path, "runpy.run_path('weight.py')['WEIGHT']", "import runpy", statement)
+    suspend_job(tmp_path)
+    assert run_python(tmp_path, "script.py") == str(LEAF_COUNT)
 
 
 @pytest.mark.parametrize("directory_name", ["own", "site-packages"])

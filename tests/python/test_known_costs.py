@@ -17,7 +17,7 @@ from outages.known_issues.known_issue import (
     mark_known_issue,
 )
 from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
-from support import Calls, wait_for_busy_members
+from support import wait_for_busy_members
 from test_known_failures import get_control_path, list_blocked_pids, wait_for_release
 
 MAX_ADD_LAG_S = 10
@@ -219,22 +219,4 @@ def test_list_of_a_search_with_keys_takes_linear_time():
     expected_values = sorted(map(Subsets().get_value, range(subset_count)))
     assert [solution.value for solution in result.solutions] == expected_values
     message = f"the long list takes {time_s:.1f} s of CPU time, and a short one {reference_time_s:.1f} s"
-    assert_promise(time_s <= MAX_CPU_TIME_RATIO * reference_time_s, message, has_known_symptom=True)
-
-
-TOP_ITEM_COUNT = 45_000
-
-
-def add_items(uses_top_k, context):
-    for index in range(TOP_ITEM_COUNT):
-        item = index * 2654435761 % 1000003
-        context.add(lifeline.TopK(TOP_ITEM_COUNT, item) if uses_top_k else {item})
-
-
-@mark_known_issue("a merge of two TopK lists inserts each item into a vector", is_deterministic=False)
-def test_long_top_k_list_takes_about_as_long_as_a_set():
-    expected_items, reference_time_s = measure_run(Calls(add_items, [False]))
-    items, time_s = measure_run(Calls(add_items, [HAS_TRIGGER]))
-    assert len(items) == TOP_ITEM_COUNT and set(items) == expected_items
-    message = f"the list takes {time_s:.1f} s of CPU time, and a set {reference_time_s:.1f} s"
     assert_promise(time_s <= MAX_CPU_TIME_RATIO * reference_time_s, message, has_known_symptom=True)

@@ -355,3 +355,16 @@ def test_finish_ends_an_infinite_search():
                 context.finish()
 
     assert lifeline.run(Infinite(), workers=2, time_limit_s=60).result == {True}
+
+
+@pytest.mark.parametrize("count", [1, 7, 250_000, 2**63])
+def test_long_top_k_list_is_exact(count):
+    """With an insertion into a sorted vector for each item, the long lists exceed the time limit."""
+    items = [index * 2654435761 % 1000003 for index in range(300_000)]
+
+    def add_items(_, context):
+        for item in items:
+            context.add(lifeline.TopK(count, item))
+
+    document = lifeline.run(Calls(add_items), workers=1, compare_with_caller=False, time_limit_s=100)
+    assert document.result == sorted(items, reverse=True)[:count]

@@ -6,7 +6,15 @@ import numpy
 import pytest
 
 import lifeline
-from support import Calls, Leaves, get_throttle_path, run_with_faults, throttle_task
+from support import (
+    Calls,
+    Leaves,
+    get_throttle_path,
+    run_script,
+    run_with_faults,
+    throttle_task,
+    wait_for_busy_members,
+)
 
 
 class SharedState(lifeline.Search):
@@ -146,3 +154,34 @@ def test_client_shares_objects_with_the_job(tmp_path):
     assert error.value.name == "not_found"
     get_throttle_path().unlink()
     assert job.wait(60).result == (3, {"first"})
+
+
+INTERRUPTED_CLIENT = """
+import json, os, signal, sys, threading, time, lifeline
+
+node_pid, timeout_s = int(sys.argv[2]), 100
+client, register = lifeline.Job(sys.argv[1]).connect(timeout_s=timeout_s), lifeline.Register("count")
+register.create(client, 5)
+signal.signal(signal.SIGINT, signal.default_int_handler)
+os.kill(node_pid, signal.SIGSTOP)
+start_time = time.monotonic()
+try:
+    threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+    while True:  # The node may answer before all its threads have stopped.
+        register.read(client)
+except KeyboardInterrupt:
+    has_timed_out = time.monotonic() - start_time >= timeout_s
+finally:
+    os.kill(node_pid, signal.SIGCONT)
+print(json.dumps([has_timed_out, register.read(client)]))
+"""
+
+
+def test_ctrl_c_ends_the_wait_of_a_client(tmp_path):
+    get_throttle_path().touch()
+    job = lifeline.submit(Leaves(14), job_dir=tmp_path / "job", workers=1, compare_with_caller=False)
+    (member,) = wait_for_busy_members(job, 1)
+    outcome = run_script(tmp_path / "script.py", INTERRUPTED_CLIENT, job.directory, member.pid)
+    get_throttle_path().unlink()
+    assert job.wait(120).result == 2**14
+    assert outcome == [False, 5]

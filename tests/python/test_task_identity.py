@@ -7,7 +7,6 @@ import pytest
 
 import lifeline
 from lifeline._sets import make_set
-from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import run_script, start_script
 
 MODEL = """
@@ -34,6 +33,10 @@ class Site:
     @functools.cached_property
     def weight(self):
         return [1]
+
+class Numbered:
+    def __init__(self, number):
+        self.number = number
 
 class Slotted:
     __slots__ = ["values"]
@@ -95,6 +98,13 @@ CASES = {
         "self.site",
         "value.weight; self.site.memo[os.getpid(), level] = 1",
         "value in self.indices, value == self.site, copy.copy(value) != value",
+    ),
+    "cached_instances": (
+        "type(self).sites = functools.cached_property(lambda self: list({Numbered(n) for n in range(9)})); "
+        "type(self).sites.__set_name__(type(self), 'sites')",
+        "{site: site.number for site in self.sites}",
+        "pass",
+        "all(value[site] == site.number for site in self.sites), all(site in self.sites for site in value)",
     ),
     "scratch_space": (
         "self.site = Site(); self.position, self.values = self.site.position, []",
@@ -168,36 +178,6 @@ def test_identity_of_an_object_that_the_first_tasks_change_is_refused(tmp_path):
     assert process.returncode == 1 and "InputError: the result depends on" in diagnostics, diagnostics
 
 
-class LateCache(lifeline.Search):
-    """Only the last task of a long chain fills the cache of the model that it passes on."""
-
-    class Model:
-        def __init__(self):
-            self.memo = {}
-
-    def __init__(self):
-        self.model = self.Model()
-
-    def make_root(self):
-        return 100_000, self.model
-
-    def execute(self, task, context):
-        remaining_count, model = task
-        if remaining_count == 1 and HAS_TRIGGER:
-            model.memo[0] = 1
-        if remaining_count > 0:
-            context.spawn((remaining_count - 1, model))
-        else:
-            context.add({(model == self.model, model is self.model)})
-
-
-@mark_known_issue("a changed object is copied, since its state may be the task's own", is_deterministic=True)
-def test_late_task_keeps_the_identity_of_a_changed_object():
-    ((is_equal, is_identical),) = lifeline.run(LateCache(), workers=1).result
-    assert is_equal
-    assert_promise(is_identical, "the task has a copy of the model", has_known_symptom=is_equal)
-
-
 class Board:
     def __init__(self):
         self.moves = []
@@ -242,7 +222,7 @@ def test_value_of_a_table_changes_no_object_of_the_search():
             board.moves.append(1)
             context.add([int(is_identical), len(table.find(context, 0)[0].moves), len(board.moves)])
 
-    assert lifeline.run(Storing(), workers=1).result == [1, 0, 1]
+    assert lifeline.run(Storing(), workers=1, compare_with_caller=False).result == [1, 0, 1]
 
 
 @pytest.mark.parametrize("base_type", [set, frozenset])

@@ -65,7 +65,9 @@ def test_workers_are_forked_if_they_would_share_only_an_output_file(tmp_path):
     [
         ("", False),
         ("numpy.random.random()", False),
+        ("numpy.random.seed()", False),
         ("numpy.random.seed(1)", True),
+        ("numpy.random.seed(1); numpy.random.random()", True),
         ("numpy.random.set_state(numpy.random.RandomState(1).get_state())", True),
         ("numpy.random.set_bit_generator(numpy.random.PCG64(1))", True),
     ],

@@ -1,6 +1,5 @@
 """A search is refused if its result depends on what only one process has. A mere cache is accepted."""
 
-import contextlib
 import ctypes
 import decimal
 import functools
@@ -10,7 +9,6 @@ import numpy
 import pytest
 
 import lifeline
-from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import Calls, Leaves, run_script
 from test_caller_comparison import get_native_weight
 
@@ -214,16 +212,19 @@ def test_method_without_an_effect_is_refused(members, message):
         lifeline.run(type("Ineffective", (LargestSum,), members)(), workers=1)
 
 
-@mark_known_issue("only the first tasks are watched", is_deterministic=True)
 def test_result_that_a_late_task_keeps_in_the_search_is_refused():
     class Late(Collecting):
         def execute(self, level, context):
-            if level == (1_000_000 if HAS_TRIGGER else 1):
+            if level == 1_000_000:
                 self.histogram[0] = 1
             else:
                 context.spawn(level + 1)
 
-    search = Late()
-    with contextlib.suppress(lifeline.InputError):
-        lifeline.run(search, workers=1)
-        assert_promise(search.histogram == {0: 1}, "the entry is lost", search.histogram == {})
+    def read_histogram(searches, **options):
+        lifeline.run(searches, workers=1, **options)
+        return Late().histogram
+
+    assert read_histogram(Late(), compare_with_caller=False) == {}
+    for searches in (Late(), [Late(), Leaves(1)]):
+        with pytest.raises(lifeline.InputError, match="the tasks change `histogram`"):
+            read_histogram(searches)

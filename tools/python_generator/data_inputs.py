@@ -95,7 +95,6 @@ DATA_INPUTS = {
     "numpy_error_mode": Fragment(
         "try:\n    return int(np.isinf(np.float64(1) / 0))\nexcept FloatingPointError:\n    return $K",
         statements="np.seterr(divide='raise')",
-        refusal=CHANGED_PROCESS_STATE,
     ),
     "seeded_generators": Fragment(
         "return random.Random(code).randrange($K) + int(np.random.default_rng(code).integers(9))"

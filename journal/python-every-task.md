@@ -1,0 +1,71 @@
+# Checks that hold for every Python task
+
+## Problem
+
+The [comparison with the caller](caller-comparison.md) runs a few hundred tasks. A later task could lose the identity of a changed object, keep a result in `self`, or read a setting that only the caller had,
+and the job exited 0. Meanwhile the checks refused harmless set-up code, and made instances and the start slower than in 0.4.0.
+
+A worker process now has a hook before each publication. A check there sees the effects of all tasks, costs nothing for each task, and user code cannot catch its exception.
+
+## The identity of a changed object
+
+| Option | Outcome |
+|---|---|
+| Give the child the original if that still has the state of its copy | Not built. A steal would again decide the answer. |
+| Write the task's state into the original | [Built before](module-state.md#identity). It overwrote scratch space. |
+| Rewrite `is` in the bytecode, so that a copy passes for its original | Not built. It would be exact. But it needs an assembler for each version of Python, Numba reads that bytecode, and a copy of a list has nowhere to name its original. |
+| **Refuse the job once a task has a copy, if an `is` or an `id` may concern it** | Chosen. It agrees with the refusal for the first tasks. |
+
+Most of the work was in what not to refuse. Each of these was refused by an earlier version, in an existing test or a generated script:
+
+| Code | Rule |
+|---|---|
+| The `id` in the `__repr__` of a dataclass, and the `is` in this package's own `__eq__` | Only the user's functions count. |
+| `site is self.sites[1]`, while another `Site` is copied | Operands are evaluated through attributes and subscripts, and compared with the copied objects, not with their types. |
+| `self.handler.__self__ is self` | Two originals are no risk. |
+
+Two local variables remain unknown, so such a test is refused even if it concerns enum members. A version that accepted it for copies of lists and dicts gave a wrong answer in
+`test_late_identity_test_of_two_variables_with_a_changed_dict_is_refused`, so it was dropped. The remedy, `==`, means the same for a class without `__eq__`.
+
+## Cached properties
+
+A change of a cached value can be seen only against its state when it was computed, so workers wrap `cached_property.__get__`. Computing the value a second time at the first spawn was rejected, since
+it may be a solver. Arrays are kept as hashes, so a cached table does not double the memory of each worker, and the objects of libraries are skipped.
+
+Instances in such a value cannot be references, since two workers may compute different ones. They travel by value, and equal the receiver's instance with the same plain attributes. A path of indices was rejected,
+because `list({Site(i) for ...})` has another order in each process.
+
+A memo in a `cached_property` was free before, and now makes its owner a copy, like a memo in an attribute. Nothing tells it from a board.
+
+## State inside native libraries: open
+
+The modes of NumPy, the warning filters and the limit of digits are sent. For a Fortran `SAVE` variable, the only general check would compare the writable segments of the libraries in the caller and in a new process.
+Between two identical processes that had only imported NumPy, these words differed, without those that look like pointers:
+
+| Library | Words | Differing | After one call of `eigvalsh` in one process |
+|---|---|---|---|
+| libc | 1,024 | 74 | 77 |
+| NumPy's core | 17,408 | 164 | 185 |
+
+So a setting cannot be told from noise or from the scratch space of an earlier call, and state on the heap would be missed anyway. Forking the nodes from the caller cannot serve other machines or a resumed job.
+`test_state_that_only_a_late_task_reads_is_refused` remains an expected failure.
+
+## Costs
+
+CPU seconds of all processes, in three alternating runs at a load average of 100, before the watch also started from variables. Release 0.4.0 was not measured again.
+
+| Case | Before | Now | Change |
+|---|---|---|---|
+| 2,000 instances that share 5,000 sites, which `make_root` does not name | 10.6 to 11.0 | 3.6 to 3.8 | Set-up code is watched only along the attributes that it names. |
+| The same, if it takes their `len` | 10.3 to 10.9 | 6.0 to 6.3 | A number in each snapshot replaces a set of visited objects. |
+| A search of one task | 0.90 to 1.05 | 0.67 to 0.72 | The build compiles the package to bytecode. |
+| One that holds 100,000 instances | 17.1 to 19.6 | 13.8 to 14.6 | A native filter before `persistent_id` took the pickles from 2.8 to 1.8 s, and two short paths the description from 2.4 to 1.7 s. |
+
+The measuring environment set `PYTHONDONTWRITEBYTECODE`, so three processes of each job compiled the package, which has grown since 0.4.0. That gain does not apply to a package from `pip`, which has its bytecode.
+The process for the comparison now also starts before the search is pickled, which overlaps about 30 ms.
+
+The rest of the large start is two pickles, two descriptions, two loads, and the snapshots of three forks. The regression is therefore only reduced. A description in C++ would be the next step.
+
+**A wrong guess.** The first restriction to named attributes started only from the search. It would have missed a change through a global variable, a closure or the round, which the whole comparison had found.
+
+**Fresh seeds of the generator.** Seeds 9000 to 9119 gave one false refusal, the `__self__` above. After its fix, seeds 12000 to 12119 gave 96 exact answers and 24 expected refusals.

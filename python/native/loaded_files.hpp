@@ -1,0 +1,10 @@
+// Tells `_loaded_files.py` which code a process loads.
+#pragma once
+
+#include "conversion.hpp"
+
+namespace lifeline::python {
+
+void define_loaded_files(py::module_& module);
+
+}  // namespace lifeline::python
