@@ -9,10 +9,18 @@ namespace {
 /// With fewer, one shard more or less changes the load of a member by over a quarter.
 constexpr std::size_t shards_per_member = 4;
 
-/// Every task shard may flush to every object shard, so a small and quiet one is better left whole.
-bool is_worth_splitting(const ShardConfig& shard, const JobSettings& settings) {
-  return shard.kind != ShardKind::objects || shard.memory_bytes >= settings.min_split_bytes ||
-         shard.request_bytes_per_second >= settings.min_split_bytes;
+/// The resulting size stays below that of the largest shard whose silent replica is replaced (R282).
+constexpr std::size_t max_split_threshold_factor = 8;
+
+/// Every task shard may flush to every object shard, so a small and quiet one is better left whole. A split
+/// also stalls the batches of all members, so it must gain more in a large job (journal/slow-shards.md).
+bool is_worth_splitting(const ShardConfig& shard, const JobSettings& settings, std::size_t member_count) {
+  const std::uint64_t threshold =
+      settings.min_split_bytes *
+      std::clamp<std::size_t>(member_count / std::max(settings.max_direct_reporter_count, 1U), 1,
+                              max_split_threshold_factor);
+  return shard.kind != ShardKind::objects || shard.memory_bytes >= threshold ||
+         shard.request_bytes_per_second >= threshold;
 }
 
 }  // namespace
@@ -40,7 +48,7 @@ void PoolSplitter::on_view() {
   std::erase_if(due_shards_, [&](ShardId id) {
     const ShardConfig& shard = view.get_shard(id);
     return root_counts[shard.kind] << shard.range.depth >= shards_per_member * staying_count ||
-           shard.range.depth == HashRange::max_depth || !is_worth_splitting(shard, settings);
+           shard.range.depth == HashRange::max_depth || !is_worth_splitting(shard, settings, staying_count);
   });
 }
 

@@ -35,7 +35,8 @@ inline constexpr std::uint32_t earlier_run_depth = UINT32_MAX;
 
 /// A batch of operations for one shard. Every kind but `read_only` and `probe` is a command of the shard's
 /// log. A `probe` has no operations. Its reply follows those to
-/// all earlier requests that the primary has received. An `acknowledgement` has neither operations nor a
+/// all earlier requests that the primary has received. The backups get a copy with `request_id` 0, which has
+/// no reply (R282). An `acknowledgement` has neither operations nor a
 /// reply, and only states `lowest_outstanding`.
 struct ObjectRequest {
   static constexpr MessageType type = MessageType::object_request;
@@ -57,6 +58,7 @@ struct ObjectRequest {
   std::uint32_t shard_index = 0;  ///< In the RoutingTable.
   std::uint32_t range_depth = 0;  ///< Of the sender's route. After a split, the batch has no effect.
   std::uint64_t request_id = 0;
+  /// 0 in an `in_session` batch of tasks that has only calls on table entries, which are harmless to repeat.
   SessionId session = 0;
   std::uint64_t sequence = 0;            ///< From 1. A session's batches apply once, in this order.
   std::uint64_t lowest_outstanding = 0;  ///< The sender needs no reply to an earlier batch.

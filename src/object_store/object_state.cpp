@@ -159,7 +159,9 @@ Execution ObjectState::execute_request(const ObjectRequest& request) {
     case ObjectRequest::Kind::open_session:
       return open_session(request);
     case ObjectRequest::Kind::in_session:
-      return apply_session_batch(request);
+      return request.session == 0 && !request.client
+                 ? Execution{.reply = make_reply(request, execute_batch(request).sent)}
+                 : apply_session_batch(request);
     case ObjectRequest::Kind::acknowledgement:
       return apply_acknowledgement(request);
     case ObjectRequest::Kind::probe:

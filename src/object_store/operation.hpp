@@ -70,6 +70,15 @@ inline bool is_broadcast(Opcode opcode) {
          opcode == Opcode::track_references || opcode == Opcode::take_tracked_references;
 }
 
+/// Whether `call`, a Call or an Operation, is a task's operation on a table entry, or on a chunk of a
+/// constant. Each returns the entry if it exists, so it is harmless to repeat. Set-up code can destroy
+/// entries, and must repeat its steps exactly, so it always calls the primary.
+inline bool is_entry_call(const auto& call) {
+  return call.key.group != 0 && call.set_up_step == 0 &&
+         (call.opcode == Opcode::read || call.opcode == Opcode::read_constant ||
+          call.opcode == Opcode::get_or_insert);
+}
+
 inline bool is_success(CallStatus status) {
   return status == CallStatus::ok || status == CallStatus::became_provisional ||
          status == CallStatus::still_provisional || status == CallStatus::version_1_provisional;

@@ -22,10 +22,13 @@ bool is_combinable_read(const Call& call) {
 void RequestStream::form_batch(const StreamSettings& settings) {
   Batch& batch = batches_.emplace_back();
   bool needs_session = settings.is_client && !settings.is_monitor;
+  bool has_insertion = false;
   std::size_t size = 0;
   for (; !queue_.empty() && size < max_batch_size; queue_.pop_front()) {
     const Call& call = *queue_.front();
-    needs_session |= !call.is_read_only || call.set_up_step != 0;
+    const bool is_insertion = !call.is_read_only && !settings.is_client && is_entry_call(call);
+    has_insertion |= is_insertion;
+    needs_session |= (!call.is_read_only && !is_insertion) || call.set_up_step != 0;
     size += sizeof(OperationHeader) + call.argument.size();
     batch.entries.push_back({.call = std::move(queue_.front())});
   }
@@ -47,7 +50,8 @@ void RequestStream::form_batch(const StreamSettings& settings) {
     }
   }
   batch.is_ordered = settings.is_monitor && !needs_session;
-  batch.request = {.kind = needs_session ? Kind::in_session : Kind::read_only,
+  batch.needs_session = needs_session;
+  batch.request = {.kind = needs_session || has_insertion ? Kind::in_session : Kind::read_only,
                    .shard_index = shard_index_,
                    .range_depth = range_.depth,
                    .phase_index = settings.phase_index,
@@ -57,7 +61,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
 
 /// Returns false if the batch must wait for a session.
 bool RequestStream::number_batch(Batch& batch) {
-  if (batch.request.kind == Kind::in_session) {
+  if (batch.needs_session) {
     if (session_ == 0) {
       return false;
     }
@@ -92,8 +96,7 @@ std::uint64_t RequestStream::get_lowest_outstanding() const {
   if (!refused_calls_.empty() && range_.depth != earlier_run_depth) {
     return 0;  // R81: the shard must keep the partial reply, because of which it refuses the later batches.
   }
-  const auto batch =
-      std::ranges::find(batches_, Kind::in_session, [](const Batch& other) { return other.request.kind; });
+  const auto batch = std::ranges::find_if(batches_, &Batch::needs_session);
   return batch == batches_.end() ? 0 : batch->request.sequence;
 }
 
@@ -159,7 +162,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     if (is_new || (!batch.results && (is_new_term || has_outdated_query || is_lost))) {
       has_repeated_batch |= !is_new;
       batch.request.lowest_outstanding = get_lowest_outstanding();
-      if (batch.request.kind == Kind::in_session) {
+      if (batch.needs_session) {
         session_use_time_ = now;
         unacknowledged_bytes_ = batch.request.lowest_outstanding == 0 ? unacknowledged_bytes_ : 0;
       }
@@ -242,7 +245,7 @@ void RequestStream::complete_batches(const ResultHandler& on_result) {
     const Batch answered = std::move(batches_.front());
     batches_.pop_front();
     has_shard_split_ |= answered.results->empty();
-    unacknowledged_bytes_ += answered.request.kind == Kind::in_session ? answered.results->size() : 0;
+    unacknowledged_bytes_ += answered.needs_session ? answered.results->size() : 0;
     const BytesView results =
         answered.is_ordered && !refused_calls_.empty() ? BytesView() : answered.results->get_view();
     Decoder decoder(results);

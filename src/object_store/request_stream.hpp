@@ -16,7 +16,8 @@ class RequestSender {
   virtual ~RequestSender() = default;
   virtual void send_request(const Route& route, const ObjectRequest& request) = 0;
 
-  /// Called in each poll while a request to `route` is unanswered for longer than the retry interval.
+  /// Called in each poll of a stream while its request to `route` is unanswered for longer than the retry
+  /// interval. The polls are at most that interval apart.
   virtual void on_stall(const Route& route) = 0;
 
   /// Precedes the completion of a `read` that has found a table entry of `entry_size` bytes.
@@ -104,6 +105,7 @@ class RequestStream {
     ObjectRequest request;           ///< Its id is 0 until it is sent.
     std::uint64_t preceding_id = 0;  ///< Probes with higher ids were sent after its latest transmission.
     std::vector<Entry> entries;
+    bool needs_session = false;
     bool is_ordered = false;  ///< Its results are void if an earlier call was refused or is repeated.
     std::optional<SharedBytes> results;
     std::optional<SharedBytes> unconfirmed_results;

@@ -2,6 +2,14 @@
 
 namespace lifeline::detail {
 
+std::vector<NodeId> Route::list_replicas() const {
+  std::vector<NodeId> replicas = backups;
+  if (primary != NodeId::none) {
+    replicas.push_back(primary);
+  }
+  return replicas;
+}
+
 std::optional<std::uint32_t> RoutingTable::find_shard_index(const ObjectAddress& address) const {
   if (routes.empty() || address.home_index > home_shard_indices.size()) {
     return std::nullopt;

@@ -18,6 +18,9 @@ struct Route {
   std::vector<NodeId> backups;
   HashRange range;                          ///< Of `id_high`.
   std::optional<std::uint32_t> root_index;  ///< Absent for the shard of a chosen home.
+
+  /// Returns the backups, and then the primary.
+  [[nodiscard]] std::vector<NodeId> list_replicas() const;
 };
 
 /// The object shards of one view: those of the pool, and those that serve chosen homes. They are never

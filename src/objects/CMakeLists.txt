@@ -16,6 +16,7 @@ lifeline_add_layer(objects
     page_cache.cpp
     page_fetcher.cpp
     read_batcher.cpp
+    replica_watcher.cpp
     reply_gate.cpp
     request_load.cpp
     table_server.cpp

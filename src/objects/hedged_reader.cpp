@@ -7,7 +7,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr Duration min_hedge_delay = std::chrono::milliseconds(10);
-constexpr Duration check_interval = min_hedge_delay / 2;
+/// One of any two replicas is not the silent one.
+constexpr std::size_t hedged_replica_count = 2;
 constexpr std::size_t max_lookup_size = 1024;
 
 /// Completes the call for which a proxy stands, unless a replica has done so.
@@ -30,8 +31,8 @@ CallPointer make_proxy(const CallPointer& call) {
 }  // namespace
 
 HedgedReader::HedgedReader(MemberContext& context, Messenger& messenger, CallRouter& router,
-                           PageFetcher& pages)
-    : context_(context), messenger_(messenger), router_(router), pages_(pages) {
+                           const RequestLoad& load, PageFetcher& pages)
+    : context_(context), messenger_(messenger), router_(router), load_(load), pages_(pages) {
   messenger.register_handler(this, &HedgedReader::on_entry_reply);
 }
 
@@ -71,16 +72,26 @@ void HedgedReader::record_latency(Lookup& lookup) {
 void HedgedReader::check_stalls() {
   std::erase_if(stall_times_,
                 [this](const auto& entry) { return entry.second != router_.get_stall_time(entry.first); });
-  const std::vector<Route>& routes = router_.get_routes().routes;
-  const Time latest_stall_time = context_.get_time() - get_hedge_delay();
-  for (std::uint32_t index = 0; index < routes.size(); ++index) {
+  const Duration delay = get_hedge_delay();
+  const Time latest_stall_time = context_.get_time() - delay;
+  for (const std::uint32_t index : router_.get_busy_shard_indices()) {
     if (const Time stall_time = router_.get_stall_time(index);
         stall_time <= latest_stall_time && !stall_times_.contains(index)) {
       stall_times_[index] = stall_time;
       hedge_pending_calls(index);
     }
   }
-  check_time_ = router_.is_idle() ? never : context_.schedule_after(check_interval);
+  // The routes to both replicas may have one silent relay in common.
+  for (auto& [request_id, lookup] : lookups_) {
+    if (lookup.is_relayed && !lookup.has_latency && lookup.send_time <= latest_stall_time) {
+      context_.trace_branch("hedged_read_bypasses_relays");
+      lookup.is_relayed = false;
+      send_request(request_id, lookup);
+    }
+  }
+  check_time_ = router_.is_idle() && lookups_.empty()
+                    ? never
+                    : context_.schedule_after(std::max(min_hedge_delay / 2, delay / 8));
 }
 
 void HedgedReader::hedge_pending_calls(std::uint32_t shard_index) {
@@ -95,22 +106,35 @@ void HedgedReader::hedge_pending_calls(std::uint32_t shard_index) {
 
 void HedgedReader::send_lookups(std::uint32_t shard_index, const std::vector<CallPointer>& calls,
                                 bool is_routed) {
-  const Route& route = router_.get_routes().routes[shard_index];
   for (std::size_t first = 0; first < calls.size(); first += max_lookup_size) {
-    EntryRequest request{.phase_index = context_.get_view().phase.index,
-                         .request_id = ++last_request_id_,
-                         .shard = route.shard};
-    Lookup& lookup =
-        lookups_[request.request_id] = {.is_routed = is_routed, .send_time = context_.get_time()};
-    for (const CallPointer& call : calls | std::views::drop(first) | std::views::take(max_lookup_size)) {
-      request.names.push_back({call->key, call->type});
-      lookup.calls.push_back(call);
-    }
-    messenger_.send(route.primary, request);
-    for (const NodeId backup : route.backups) {
-      messenger_.send(backup, request);
+    const auto part = calls | std::views::drop(first) | std::views::take(max_lookup_size);
+    Lookup lookup{.shard_index = shard_index,
+                  .calls = {part.begin(), part.end()},
+                  .is_relayed = load_.uses_relays(),
+                  .is_routed = is_routed,
+                  .send_time = context_.get_time()};
+    if (send_request(++last_request_id_, lookup)) {
+      lookups_[last_request_id_] = std::move(lookup);
+    } else {
+      route_incomplete_calls(lookup);
     }
   }
+}
+
+bool HedgedReader::send_request(std::uint64_t request_id, const Lookup& lookup) {
+  const Route& route = router_.get_routes().routes[lookup.shard_index];
+  EntryRequest request{
+      .phase_index = context_.get_view().phase.index, .request_id = request_id, .shard = route.shard};
+  for (const CallPointer& call : lookup.calls) {
+    request.names.push_back({call->key, call->type});
+  }
+  // A leaver needs its link for its copies.
+  std::vector<NodeId> replicas = route.list_replicas();
+  std::erase_if(replicas, [this](NodeId id) { return context_.get_view().find_member(id)->is_leaving; });
+  for (const NodeId replica : replicas | std::views::take(hedged_replica_count)) {
+    lookup.is_relayed ? messenger_.send_indirectly(replica, request) : messenger_.send(replica, request);
+  }
+  return !replicas.empty();
 }
 
 void HedgedReader::route_incomplete_calls(Lookup& lookup) {
@@ -153,7 +177,7 @@ void HedgedReader::poll() {
   for (const auto& [shard_index, calls] : std::exchange(unsent_calls_, {})) {
     send_lookups(shard_index, calls, false);
   }
-  const Duration timeout = context_.get_settings().get_retry_interval();
+  const Duration timeout = context_.get_settings().get_retry_interval() + (2 * router_.get_tolerated_stall());
   for (; !lookups_.empty() && context_.is_due(lookups_.begin()->second.send_time + timeout);
        lookups_.erase(lookups_.begin())) {
     record_latency(lookups_.begin()->second);

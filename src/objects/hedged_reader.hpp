@@ -8,10 +8,13 @@
 namespace lifeline::detail {
 
 /// Passes calls to the router. A shard answers those only while all of its replicas do, so while it stalls,
-/// each replica is asked for the table entries, and the first committed one completes its call (R280).
+/// two replicas are asked for the table entries, and the first committed one completes its call (R280). Those
+/// are backups if possible, and the requests take the route of the calls, so a slow primary gets no further
+/// load and no replica a further connection (journal/slow-shards.md).
 class HedgedReader {
  public:
-  HedgedReader(MemberContext& context, Messenger& messenger, CallRouter& router, PageFetcher& pages);
+  HedgedReader(MemberContext& context, Messenger& messenger, CallRouter& router, const RequestLoad& load,
+               PageFetcher& pages);
 
   void submit_call(CallPointer call);
 
@@ -24,7 +27,9 @@ class HedgedReader {
  private:
   /// The calls of one EntryRequest.
   struct Lookup {
+    std::uint32_t shard_index = 0;
     std::vector<CallPointer> calls;
+    bool is_relayed = false;
     bool is_routed = false;  ///< The router has a proxy of each incomplete call.
     Time send_time{};
     bool has_latency = false;
@@ -36,12 +41,15 @@ class HedgedReader {
   void record_latency(Lookup& lookup);
   void hedge_pending_calls(std::uint32_t shard_index);
   void send_lookups(std::uint32_t shard_index, const std::vector<CallPointer>& calls, bool is_routed);
+  /// Returns false if no replica may be asked.
+  bool send_request(std::uint64_t request_id, const Lookup& lookup);
   void route_incomplete_calls(Lookup& lookup);
   void on_entry_reply(const Sender& sender, const EntryReply& reply);
 
   MemberContext& context_;
   Messenger& messenger_;
   CallRouter& router_;
+  const RequestLoad& load_;
   PageFetcher& pages_;
   Time check_time_ = never;                    ///< `never` while the router has no entry call.
   std::map<std::uint32_t, Time> stall_times_;  ///< By shard index: the start of a stall that is hedged.

@@ -57,6 +57,17 @@ std::optional<RequestProperties> inspect_request(const ObjectRequest& request) {
   return properties;
 }
 
+/// Whether `request` only reads table entries, and `reply` has all of them.
+bool has_only_entry_hits(const ObjectRequest& request, const ObjectReply& reply) {
+  bool has_only_hits = true;
+  Decoder results(reply.results.get_view());
+  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+    has_only_hits = has_only_hits && is_entry_call(operation) && !results.get_remainder().empty() &&
+                    results.read<OperationResult>().status == CallStatus::ok;
+  });
+  return has_only_hits;
+}
+
 /// Closes the sessions of departed nodes too, so that the session count follows the member count at any rate
 /// of churn.
 Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& machine, const View& view) {
@@ -181,6 +192,9 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   } else if (is_client) {
     messenger_.count_rejection();
     hooks_.send_routes(requester.address);
+  } else if (requester.is_relayed) {
+    // The bundles of the relays make the sender catch up. A rejection would need a connection of its own.
+    messenger_.count_rejection();
   } else {
     messenger_.reject_outdated(
         {.id = requester.node, .epoch = requester.epoch, .address = requester.address});
@@ -218,16 +232,22 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
                                                                         .request_id = request.request_id,
                                                                         .is_probe = true}});
   } else if (request.kind == ObjectRequest::Kind::read_only) {
-    result = get_object_machine(primary).execute_request(request);
+    ObjectMachine& machine = get_object_machine(primary);
+    result = machine.execute_request(request);
     primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
     // Neither has it queried an evicted replica, which may have revived the shard.
     const ShardConfig& config = primary.get_config();
-    needs_confirmations = request.queried_version != 0 && request.queried_version == config.version &&
-                          config.learners.empty() && config.evicted_replicas.empty();
-    if (needs_confirmations) {
+    const bool has_queried_replicas = request.queried_version != 0 &&
+                                      request.queried_version == config.version && config.learners.empty() &&
+                                      config.evicted_replicas.empty();
+    // R280: a committed entry is valid even if this primary is deposed.
+    const bool is_final = requester.node != NodeId::none && machine.find_strand()->is_idle() &&
+                          result->reply && has_only_entry_hits(request, *result->reply);
+    needs_confirmations = has_queried_replicas && !is_final;
+    if (has_queried_replicas) {
       primary.release_entries();
-    } else {
+    } else if (!is_final) {
       // The barrier commits only if this primary was not deposed when it executed the reads.
       primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::deferred);
     }

@@ -11,6 +11,7 @@
 #include "objects/hedged_reader.hpp"
 #include "objects/home_service.hpp"
 #include "objects/read_batcher.hpp"
+#include "objects/replica_watcher.hpp"
 #include "objects/request_load.hpp"
 #include "objects/table_server.hpp"
 #include "objects/update_forwarder.hpp"
@@ -64,7 +65,6 @@ class ObjectService final : private RequestSender {
  private:
   void send_request(const Route& route, const ObjectRequest& request) override;
   void on_stall(const Route& route) override;
-  void extend_direct_requests();
   void on_entry_read(const Call& call, std::size_t entry_size) override;
   void on_request(const Sender& sender, ObjectRequest request);
   void on_reply(const Sender& sender, ObjectReply reply);
@@ -75,7 +75,6 @@ class ObjectService final : private RequestSender {
   void begin_generation(std::uint64_t phase_index);
   void submit_call(CallPointer call);
   void poll_destructions(Report& report);
-  void report_awaited_nodes(Report& report);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
                    bool includes_table = true);
   bool is_pool_request_due();
@@ -88,7 +87,8 @@ class ObjectService final : private RequestSender {
   CallRouter router_;
   RequestLoad load_{context_, router_};
   PageFetcher pages_{context_, messenger_, router_.get_routes(), load_, gateway_};
-  HedgedReader hedged_reader_{context_, messenger_, router_, pages_};
+  HedgedReader hedged_reader_{context_, messenger_, router_, load_, pages_};
+  ReplicaWatcher replica_watcher_{context_, detector_, router_.get_routes()};
   ReadBatcher read_batcher_{context_,
                             [this](CallPointer call) { hedged_reader_.submit_call(std::move(call)); }};
   BoundSpreader bounds_;
@@ -101,9 +101,7 @@ class ObjectService final : private RequestSender {
   std::deque<CallPointer> calls_;          ///< Bounded by the workers' CallWindow.
   std::deque<ObjectReply> replies_;        ///< Bounded by the batches that the router has sent.
   std::vector<CallPointer> destructions_;  ///< Of tables. They wait for a view (R281).
-  std::set<NodeId> stalled_replicas_;      ///< Of the shards that have stalled in this poll.
   bool is_speculating_ = false;
-  Time direct_request_deadline_{};  ///< Until then, the requests of this node take no relay.
   PollBudget call_budget_;
   PollBudget reply_budget_;
   std::set<Address> clients_;

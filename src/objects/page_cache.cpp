@@ -33,31 +33,33 @@ PageLookup PageCache::Reader::find_entry(std::uint64_t session, const ObjectKey&
   return is_repeated ? PageLookup::repeated : PageLookup::found;
 }
 
-PageCache::Directory PageCache::Directory::copy_with_page(const TablePage& page) const {
-  Directory copy{.depth = std::max(depth, page.range.depth)};
-  copy.slots.resize(std::size_t{1} << copy.depth);
+PageCache::Directory PageCache::Directory::copy_with_depth(std::uint32_t new_depth) const {
+  Directory copy{.depth = new_depth, .slots = std::vector<Published<TablePage>>(std::size_t{1} << new_depth)};
   for (std::size_t index = 0; index < copy.slots.size(); ++index) {
-    const bool is_replaced =
-        index >= copy.get_index(page.range.first) && index <= copy.get_index(page.range.get_last());
-    copy.slots[index] = is_replaced ? page : slots[index >> (copy.depth - depth)];
+    Published<TablePage>& slot = copy.slots[index];
+    slot.owner = slots[index >> (new_depth - depth)].owner;
+    slot.pointer = slot.owner.get();
   }
   return copy;
 }
 
-std::uint64_t PageCache::Directory::count_bytes() const {
-  std::uint64_t byte_count = slots.size() * sizeof(TablePage);
-  for (const TablePage& page : slots) {
-    byte_count += page.bytes.size() >> (depth - page.range.depth);
+std::uint64_t PageCache::Directory::count_bytes(HashRange range) const {
+  std::uint64_t byte_count = 0;
+  for (std::size_t index = get_index(range.first); index <= get_index(range.get_last()); ++index) {
+    const TablePage* const page = slots[index].owner.get();
+    byte_count +=
+        sizeof(slots[index]) + (page != nullptr ? page->bytes.size() >> (depth - page->range.depth) : 0);
   }
   return byte_count;
 }
 
 template <typename Value>
-void PageCache::Published<Value>::replace_value(Value value, EpochReclaimer& reclaimer) {
-  std::shared_ptr<const Value> previous =
-      std::exchange(owner, std::make_shared<const Value>(std::move(value)));
-  pointer = owner.get();
-  reclaimer.retire_value(std::move(previous));
+void PageCache::Published<Value>::replace_value(std::shared_ptr<const Value> value,
+                                                EpochReclaimer& reclaimer) {
+  pointer = value.get();
+  if (std::shared_ptr<const Value> previous = std::exchange(owner, std::move(value))) {
+    reclaimer.retire_value(std::move(previous));
+  }
 }
 
 PageCache::Table* PageCache::find_table(TableId id) const {
@@ -72,9 +74,8 @@ PageCache::Table* PageCache::find_table(TableId id) const {
 const TablePage* PageCache::find_page(const Table& table, const ObjectAddress& address) {
   const Directory* const directory =
       table.roots[address.id_low % static_cast<std::uint32_t>(table.roots.size())].pointer;
-  const TablePage* const page =
-      directory != nullptr ? &directory->slots[directory->get_index(address.id_high)] : nullptr;
-  return page != nullptr && !page->bytes.empty() ? page : nullptr;
+  return directory != nullptr ? directory->slots[directory->get_index(address.id_high)].pointer.load()
+                              : nullptr;
 }
 
 const TablePage* PageCache::find_page(const ObjectKey& key, TypeId type) const {
@@ -88,14 +89,27 @@ void PageCache::insert_page(TableId table_id, std::uint32_t root_count, std::uin
     TableMap tables = tables_.owner ? *tables_.owner : TableMap();
     tables.emplace(table_id, std::make_shared<Table>()).first->second->roots =
         std::vector<Published<Directory>>(root_count);
-    tables_.replace_value(std::move(tables), reclaimer_);
+    tables_.replace_value(std::make_shared<TableMap>(std::move(tables)), reclaimer_);
   }
   Table& table = *tables_.owner->at(table_id);
   Published<Directory>& root = table.roots.at(root_index);
-  const std::uint64_t previous_bytes = root.owner ? root.owner->count_bytes() : 0;
-  root.replace_value(root.owner ? root.owner->copy_with_page(page) : Directory().copy_with_page(page),
-                     reclaimer_);
-  const std::uint64_t added_bytes = root.owner->count_bytes() - previous_bytes;  // Modulo 2^64.
+  std::uint64_t added_bytes = 0;  // Modulo 2^64.
+  if (!root.owner || root.owner->depth < page.range.depth) {
+    added_bytes -= root.owner ? root.owner->count_bytes({}) : 0;
+    root.replace_value(
+        std::make_shared<Directory>(root.owner ? root.owner->copy_with_depth(page.range.depth)
+                                               : Directory().copy_with_depth(page.range.depth)),
+        reclaimer_);
+    added_bytes += root.owner->count_bytes({});
+  }
+  const Directory& directory = *root.owner;
+  added_bytes -= directory.count_bytes(page.range);
+  const auto shared_page = std::make_shared<const TablePage>(page);
+  for (std::size_t index = directory.get_index(page.range.first);
+       index <= directory.get_index(page.range.get_last()); ++index) {
+    directory.slots[index].replace_value(shared_page, reclaimer_);
+  }
+  added_bytes += directory.count_bytes(page.range);
   table.byte_count += added_bytes;
   byte_count_ += added_bytes;
   table.last_session = session_.load();
@@ -109,7 +123,7 @@ void PageCache::erase_tables(const std::function<bool(TableId)>& is_erased) {
     return erases_table;
   });
   if (erased_count > 0) {
-    tables_.replace_value(std::move(tables), reclaimer_);
+    tables_.replace_value(std::make_shared<TableMap>(std::move(tables)), reclaimer_);
   }
 }
 

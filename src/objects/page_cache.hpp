@@ -53,24 +53,25 @@ class PageCache {
   /// Each new table copies the list of all.
   static constexpr std::size_t max_table_count = 1024;
 
-  /// The pages of one root shard, by the leading `depth` bits of `id_high`. A larger range fills several
-  /// slots, and an unused slot has no bytes.
-  struct Directory {
-    std::uint32_t depth = 0;
-    std::vector<TablePage> slots = std::vector<TablePage>(1);
-
-    [[nodiscard]] std::size_t get_index(std::uint64_t id_high) const { return id_high >> 1U >> (63 - depth); }
-    [[nodiscard]] Directory copy_with_page(const TablePage& page) const;
-    [[nodiscard]] std::uint64_t count_bytes() const;
-  };
-
   /// An immutable value that the writer replaces.
   template <typename Value>
   struct Published {
     std::atomic<const Value*> pointer = nullptr;
     std::shared_ptr<const Value> owner;
 
-    void replace_value(Value value, EpochReclaimer& reclaimer);
+    void replace_value(std::shared_ptr<const Value> value, EpochReclaimer& reclaimer);
+  };
+
+  /// The pages of one root shard, by the leading `depth` bits of `id_high`. A larger range fills several
+  /// slots. Only a page with a greater depth replaces the directory.
+  struct Directory {
+    std::uint32_t depth = 0;
+    mutable std::vector<Published<TablePage>> slots = std::vector<Published<TablePage>>(1);
+
+    [[nodiscard]] std::size_t get_index(std::uint64_t id_high) const { return id_high >> 1U >> (63 - depth); }
+    [[nodiscard]] Directory copy_with_depth(std::uint32_t new_depth) const;
+    /// Of the slots in `range`, with their shares of the pages.
+    [[nodiscard]] std::uint64_t count_bytes(HashRange range) const;
   };
 
   struct Table {

@@ -63,6 +63,16 @@ bool PageFetcher::charge_fetch(Demand& demand, const TablePage* cached_page) con
   return has_credit;
 }
 
+// A large job has more readers than primaries, and a silent replica delays few of its shards.
+NodeId PageFetcher::choose_replica(const Route& route, NodeId answering_replica) {
+  if (answering_replica != NodeId::none) {
+    return answering_replica;
+  }
+  const std::size_t index =
+      context_.uses_group_commit() ? context_.draw_index(route.backups.size() + 1) : SIZE_MAX;
+  return index < route.backups.size() ? route.backups[index] : route.primary;
+}
+
 void PageFetcher::on_remote_hit(const Call& call, std::size_t entry_size, NodeId replica) {
   const TablePage* cached_page = cache_.find_page(call.key, call.type);
   const std::optional<std::uint32_t> shard_index = routes_.find_shard_index(call.key.address);
@@ -88,7 +98,7 @@ void PageFetcher::on_remote_hit(const Call& call, std::size_t entry_size, NodeId
       charge_fetch(demand, cached_page) && cache_.reserve_page(table, *max_bytes_)) {
     request_deadlines_[route.shard] = now + context_.get_settings().get_suspicion_timeout();
     messenger_.send(
-        replica != NodeId::none ? replica : route.primary,
+        choose_replica(route, replica),
         PageRequest{.phase_index = phase_index_, .shard = route.shard, .name = {call.key, call.type}});
   }
 }

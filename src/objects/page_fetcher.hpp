@@ -36,6 +36,7 @@ class PageFetcher {
   /// Returns whether the reads so far justify the transfer of a page, which replaces `cached_page` if there
   /// is one.
   bool charge_fetch(Demand& demand, const TablePage* cached_page) const;
+  NodeId choose_replica(const Route& route, NodeId answering_replica);
   void on_page_reply(const Sender& sender, const PageReply& reply);
   /// Updates `max_bytes_` on the executor.
   void start_memory_check();

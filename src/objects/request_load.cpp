@@ -11,10 +11,34 @@ constexpr std::size_t min_bulk_call_count_per_worker = 32;
 /// Four for each relay of a row of 1,000 members.
 constexpr std::size_t min_bulk_call_count = 128;
 
+/// A larger message shares no packet, and a relay would only copy it.
+constexpr std::size_t max_relayed_size = std::size_t{32} << 10U;
+
 constexpr int stall_factor = 4;
 constexpr int mean_sample_count = 32;
 
 }  // namespace
+
+void RequestLoad::begin_phase() {
+  bulk_deadline_.reset();
+  direct_deadline_ = {};
+}
+
+// Set-up code runs on one node and has no spare thread, so only its latency matters.
+void RequestLoad::on_call(const Call& call) {
+  if (call.set_up_step != 0 || call.opcode == Opcode::read_constant ||
+      call.argument.size() > max_relayed_size) {
+    extend_direct_requests();
+  }
+}
+
+void RequestLoad::extend_direct_requests() {
+  direct_deadline_ = context_.get_time() + context_.get_settings().lease;
+}
+
+bool RequestLoad::uses_relays() const {
+  return context_.uses_group_commit() && (has_bulk_calls() || context_.get_time() >= direct_deadline_);
+}
 
 // A request that overtakes another must be repeated, so the route changes rarely.
 void RequestLoad::poll(bool has_new_calls) {
@@ -35,6 +59,9 @@ void RequestLoad::poll(bool has_new_calls) {
 }
 
 void RequestLoad::on_reply(const ObjectReply& reply) {
+  if (reply.results.size() > max_relayed_size) {
+    extend_direct_requests();
+  }
   if (reply.is_probe || reply.shard_index >= router_.get_routes().routes.size()) {
     return;
   }

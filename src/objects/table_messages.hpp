@@ -3,20 +3,12 @@
 
 #include <vector>
 
+#include "object_store/operation.hpp"
 #include "object_store/table_page.hpp"
 #include "replication/log_entry.hpp"
 #include "wire/message.hpp"
 
 namespace lifeline::detail {
-
-/// Whether `call` is a task's operation on a table entry, or on a chunk of a constant. Each returns the entry
-/// if it exists. Set-up code can destroy entries, and must repeat its steps exactly, so it always calls the
-/// primary.
-inline bool is_entry_call(const Call& call) {
-  return call.key.group != 0 && call.set_up_step == 0 &&
-         (call.opcode == Opcode::read || call.opcode == Opcode::read_constant ||
-          call.opcode == Opcode::get_or_insert);
-}
 
 struct EntryName {
   ObjectKey key;

@@ -46,6 +46,11 @@ std::optional<Bytes> find_committed_entry(const ObjectStore& store, const EntryN
   return is_committed ? std::optional(Bytes(entry->state)) : std::nullopt;
 }
 
+template <typename Reply>
+void send_reply(Messenger& messenger, NodeId recipient, bool is_relayed, const Reply& reply) {
+  is_relayed ? messenger.send_indirectly(recipient, reply) : messenger.send(recipient, reply);
+}
+
 }  // namespace
 
 TableServer::TableServer(MemberContext& context, Messenger& messenger, Replication& replication)
@@ -79,38 +84,43 @@ std::optional<std::vector<LogEntry>> TableServer::list_uncommitted_entries(Shard
 
 // R280: a replica of a view has every `destroy` of the earlier phases, since those committed on all replicas.
 template <typename Reply, typename Function>
-void TableServer::answer_request(NodeId recipient, std::uint64_t phase_index, ShardId shard,
+void TableServer::answer_request(const Sender& sender, std::uint64_t phase_index, ShardId shard,
                                  const Reply& reply, const Function& fill_reply) {
   const View& view = context_.get_view();
   const ShardConfig* config = view.find_shard(shard);
   if (phase_index != view.phase.index || config == nullptr || config->kind != ShardKind::objects ||
       !config->has_replica(context_.get_self())) {
     context_.trace_branch("outdated_table_read_refused");
-    return messenger_.send(recipient, reply);
+    return send_reply(messenger_, sender.id, sender.is_relayed, reply);
   }
   auto& machine = static_cast<ObjectMachine&>(replication_.get_replicas().at(shard)->get_machine());
   std::optional<std::vector<LogEntry>> entries = list_uncommitted_entries(shard);
-  if (!entries || machine.find_strand()->get_pending_bytes() > max_backlog_bytes) {
-    return messenger_.send(recipient, reply);
+  // A requester repeats a request whose reply is late, so replies must not queue for its link.
+  const bool has_capacity = sender.is_relayed ? messenger_.has_indirect_capacity(sender.id)
+                                              : messenger_.get_flow_control().has_capacity(sender.id);
+  if (!entries || !has_capacity || machine.find_strand()->get_pending_bytes() > max_backlog_bytes) {
+    return send_reply(messenger_, sender.id, sender.is_relayed, reply);
   }
   machine.read_store(
       TablePage::target_size / 8,
-      [recipient, reply, fill_reply, entries = std::move(*entries), outbox = outbox_,
+      [recipient = sender.id, is_relayed = sender.is_relayed, reply, fill_reply,
+       entries = std::move(*entries), outbox = outbox_,
        &executor = context_.get_environment().get_executor()](const ObjectStore& store) {
         Reply filled_reply = reply;
         fill_reply(filled_reply, store, list_inserted_keys(entries));
         {
           const std::scoped_lock lock(outbox->mutex);
-          outbox->senders.emplace_back([recipient, message = std::move(filled_reply)](Messenger& messenger) {
-            messenger.send(recipient, message);
-          });
+          outbox->senders.emplace_back(
+              [recipient, is_relayed, message = std::move(filled_reply)](Messenger& messenger) {
+                send_reply(messenger, recipient, is_relayed, message);
+              });
         }
         executor.wake_network_thread();
       });
 }
 
 void TableServer::on_entry_request(const Sender& sender, EntryRequest request) {
-  answer_request(sender.id, request.phase_index, request.shard, EntryReply{.request_id = request.request_id},
+  answer_request(sender, request.phase_index, request.shard, EntryReply{.request_id = request.request_id},
                  [names = std::move(request.names)](EntryReply& reply, const ObjectStore& store,
                                                     const std::vector<ObjectKey>& uncommitted_keys) {
                    std::size_t byte_count = 0;
@@ -128,7 +138,7 @@ void TableServer::on_page_request(const Sender& sender, const PageRequest& reque
     return messenger_.send(sender.id, PageReply{.request = request});
   }
   answer_request(
-      sender.id, request.phase_index, request.shard, PageReply{.request = request},
+      sender, request.phase_index, request.shard, PageReply{.request = request},
       [](PageReply& reply, const ObjectStore& store, const std::vector<ObjectKey>& uncommitted_keys) {
         const auto& [key, type] = reply.request.name;
         if (const ObjectTable* table = find_table_part(store, key)) {
@@ -171,8 +181,8 @@ void TableServer::poll() {
   std::unique_lock lock(outbox_->mutex);
   const auto senders = std::exchange(outbox_->senders, {});
   lock.unlock();
-  for (const auto& send_reply : senders) {
-    send_reply(messenger_);
+  for (const auto& send_message : senders) {
+    send_message(messenger_);
   }
 }
 

@@ -37,10 +37,10 @@ class TableServer {
   void on_page_request(const Sender& sender, const PageRequest& request);
   void on_commit_notice(const Sender& sender, const CommitNotice& notice);
 
-  /// Sends `reply` to `recipient`, after `fill_reply(reply, store, uncommitted_keys)` has run on the strand
+  /// Sends `reply` to `sender`, after `fill_reply(reply, store, uncommitted_keys)` has run on the strand
   /// of `shard`. Sends it as it is if this node cannot answer the tasks of `phase_index`.
   template <typename Reply, typename Function>
-  void answer_request(NodeId recipient, std::uint64_t phase_index, ShardId shard, const Reply& reply,
+  void answer_request(const Sender& sender, std::uint64_t phase_index, ShardId shard, const Reply& reply,
                       const Function& fill_reply);
 
   /// Returns the log entries that may be uncommitted, or nothing if the replica lacks some of them.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "membership/message_relay.hpp"
+#include "replication/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -113,9 +114,9 @@ TEST_P(LargeJob, ReadsOfTasksContactNoBackup) {
     }
   };
   start_reads();
-  EXPECT_THAT(record_peers({MessageType::object_request}, 1s), testing::Not(testing::IsEmpty()));
+  wait_for_second_hop(MessageType::object_request);
   start_reads();
-  EXPECT_THAT(record_peers({MessageType::term_query}, 2s), testing::IsEmpty());
+  EXPECT_THAT(record_peers({MessageType::term_query, MessageType::object_request}, 2s), testing::IsEmpty());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
@@ -234,6 +235,77 @@ TEST_P(TableBatches, PausedNodeDelaysNoHit) {
   calls.resize(calls.size() - keys_per_node);
   get_cluster().run_for(200ms);
   expect_entries(calls);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, R280HitsAppendNoBarrier) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  start_calls(Opcode::get_or_insert);
+  get_cluster().run_for(500ms);
+  const auto barrier_count = std::make_shared<std::ptrdiff_t>();
+  get_cluster().get_network().add_interceptor([barrier_count](const Packet& packet) {
+    *barrier_count += std::ranges::count(read_message<Append>(packet).value_or(Append{}).entries,
+                                         LogEntry::Kind::barrier, &LogEntry::kind);
+  });
+  const std::vector<CallPointer> calls = start_calls(Opcode::read);
+  get_cluster().run_for(500ms);
+  expect_entries(calls);
+  // The tasks' other reads, and those that a strand executes, still need one.
+  EXPECT_LT(*barrier_count, node_count * default_object_shard_count / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, SlowShardsGetNoPingAndNoHedgedReadFromTheirCallers) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.object_shard_count = 1;
+  start_run(node_count, 12s);
+  start_calls(Opcode::get_or_insert);
+  PeerSets earlier_peers = record_peers({MessageType::ping}, 4s);
+  const ShardConfig shard = get_config(make_routing_table(get_view(), 1).routes.at(0).shard);
+  block_packets(
+      [id = shard.id](const Packet& packet) {
+        return read_message<AppendReply>(packet).value_or(AppendReply{}).target.shard == id;
+      },
+      1500ms, true);
+  const std::vector<CallPointer> calls = start_calls(Opcode::get_or_insert);
+  PeerSets peers = record_peers({MessageType::ping, MessageType::entry_request}, 1500ms);
+  for (const Process* replica : get_processes(shard.replicas)) {
+    peers.erase(replica->get_endpoint());
+  }
+  for (const auto& [sender, recipients] : peers) {
+    for (const Process* replica : get_processes(shard.replicas)) {
+      EXPECT_TRUE(!recipients.contains(replica->get_endpoint()) ||
+                  earlier_peers[sender].contains(replica->get_endpoint()));
+    }
+  }
+  get_cluster().run_for(500ms);
+  expect_entries(calls);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, R282RelayedInsertionsWaitLessThanALeaseForAPausedNode) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  get_cluster().run_for(2s);
+  get_faults().pause_processes({get_cluster().get_live_processes().back()}, 1900ms);
+  std::vector<CallPointer> calls = start_calls(Opcode::get_or_insert);
+  calls.resize(calls.size() - keys_per_node);
+  get_cluster().run_for(1700ms);
+  expect_entries(calls);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableBatches, ShardOfALargeJobSplitsOnlyAtAMultipleOfTheMinimumSize) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.object_shard_count = 1;
+  get_settings().job.min_split_bytes = 100'000;
+  start_run(node_count, 6s);
+  start_calls(Opcode::get_or_insert);
+  get_cluster().run_for(2s);
+  const RoutingTable table = make_routing_table(get_view(), 1);
+  EXPECT_GT(get_config(table.routes.at(0).shard).memory_bytes, get_settings().job.min_split_bytes);
+  EXPECT_EQ(table.routes.size(), 1U);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -135,6 +135,44 @@ TEST_P(TableReads, R280PausedReplicaDelaysNoHit) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(TableReads, InsertionsOfTasksOpenNoSession) {
+  start_table_run();
+  wait_for_entry(start_call(get_reader(), 0));
+  get_cluster().get_network().add_interceptor([](const Packet& packet) {
+    const std::optional<ObjectRequest> request = read_message<ObjectRequest>(packet);
+    EXPECT_TRUE(!request || request->session == 0 || request->kind != ObjectRequest::Kind::in_session ||
+                Decoder(request->operations.get_view()).read<OperationHeader>().key.group == 0);
+  });
+  EXPECT_EQ(wait_for_entry(start_call(get_reader(), 0, Opcode::get_or_insert, "first")), "first");
+  EXPECT_EQ(wait_for_entry(start_call(get_reader(1), 0, Opcode::get_or_insert, "second")), "first");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableReads, RepeatedRequestsQueueNoPagesForABlockedLink) {
+  start_table_run();
+  fill_table();
+  const Process& server = get_replica(1);
+  Process& reader = get_reader();
+  block_packets(
+      [&](const Packet& packet) {
+        return packet.source == server.get_endpoint() && packet.destination == reader.get_endpoint();
+      },
+      900ms, true);
+  const auto byte_count = std::make_shared<std::size_t>();
+  get_cluster().get_network().add_interceptor([byte_count](const Packet& packet) {
+    *byte_count += packet.get_type() == PageReply::type ? packet.message.size() : 0;
+  });
+  const EntryName name{make_entry_key(make_address("table"), encode(std::uint64_t{0})),
+                       get_type_id<Table<std::uint64_t, std::string>>()};
+  for (int count = 0; count < 200; ++count) {
+    inject_message(reader, server, PageRequest{.shard = get_table_shard().id, .name = name});
+    get_cluster().run_for(2ms);
+  }
+  get_cluster().run_for(2s);
+  EXPECT_THAT(*byte_count / TablePage::target_size, testing::AllOf(testing::Ge(1U), testing::Le(40U)));
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(TableReads, R280UncommittedEntryIsInNoHitAndNoPage) {
   start_table_run();
   fill_table();

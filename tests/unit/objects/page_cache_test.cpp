@@ -97,6 +97,12 @@ TEST(PageCache, FindsEveryEntryAfterPagesOfAnyDepth) {
   EXPECT_EQ(find_number(reader, 0), std::nullopt);
 }
 
+TEST(PageCache, NewPageReplacesNoDirectory) {
+  PageCache cache;
+  EXPECT_GE(insert_pages(cache, make_table(50'000)), 16U);
+  EXPECT_FALSE(cache.get_reclaimer().has_retired_values());
+}
+
 TEST(PageCache, EvictsOnlyTablesThatTheSessionHasNotRead) {
   PageCache cache;
   PageCache::Reader reader(cache);
