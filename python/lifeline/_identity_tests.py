@@ -87,8 +87,9 @@ def may_compare_copy(operands: list[list[Any]], kind: type, copied_ids: Containe
 
 
 def is_shortcut(function: Any) -> bool:
-    """Whether it is an `__eq__` that goes on to compare the contents."""
-    return function.__name__ == "__eq__" and any(find_operations(function, "COMPARE_OP"))
+    """Whether it is an `__eq__` that goes on to compare the contents. A dataclass may have none."""
+    is_generated = function.__code__.co_qualname.startswith("__create_fn__")
+    return function.__name__ == "__eq__" and (is_generated or any(find_operations(function, "COMPARE_OP")))
 
 
 @functools.lru_cache(64)
