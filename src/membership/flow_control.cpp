@@ -605,8 +605,8 @@ void FlowControl::probe_link(Link& link) {
   // with their number.
   const Duration max_interval = settings.get_retry_interval() *
                                 std::clamp<Duration::rep>(std::ssize(context_.get_view().members) / 8, 1, 8);
-  if (now - previous_time >=
-      std::clamp(previous_time - start_time, settings.get_retry_interval(), max_interval)) {
+  if (now - previous_time >= std::clamp(std::max(previous_time - start_time, 2 * link.last_round_trip),
+                                        settings.get_retry_interval(), max_interval)) {
     context_.trace_branch("link_probed");
     link.probe_time = now;
     OutgoingMessage probe = make_message<FlowProbe>(link);

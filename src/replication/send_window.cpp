@@ -4,6 +4,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::uint32_t max_doubling_count = 2;
+/// All members wait for the commits of a slow peer, whose link their probes and its answers would fill.
+constexpr std::uint32_t slow_peer_doubling_count = 4;
 
 }  // namespace
 
@@ -42,10 +44,11 @@ bool SendWindow::is_probe_due(MemberContext& context, const FlowControl& flow_co
 
 bool SendWindow::is_commit_probe_due(MemberContext& context, const FlowControl& flow_control,
                                      NodeId node) const {
+  const std::uint32_t doubling_count =
+      flow_control.is_slow(node) ? slow_peer_doubling_count : std::min(probe_count_, max_doubling_count);
   // The receipt follows three deliveries: of the items, of their log entry, and its own.
-  const Duration timeout =
-      (context.get_settings().get_retry_interval() * (1U << std::min(probe_count_, max_doubling_count))) +
-      (3 * flow_control.get_delivery_time());
+  const Duration timeout = (context.get_settings().get_retry_interval() * (1U << doubling_count)) +
+                           (3 * flow_control.get_delivery_time());
   return is_probe_due(context, flow_control, node) && context.is_due(timeout_start_time_ + timeout);
 }
 

@@ -312,6 +312,28 @@ TEST_F(BulkTraffic, LatePeerGetsOneProbeWithBackoffForAllItsStreams) {
   EXPECT_TRUE(stream.is_probe_due(get_context(), get_flow_control(), peers[0]));
 }
 
+TEST_F(BulkTraffic, StreamThatWaitsForTheCommitsOfASlowPeerProbesRarely) {
+  SendWindow stream;
+  stream.record_send(get_context(), 1);
+  const auto count_probes = [&](Duration round_trip) {
+    int probe_count = 0;
+    for (const Time end_time = get_context().get_time() + 10s; get_context().get_time() < end_time;) {
+      if (stream.is_commit_probe_due(get_context(), get_flow_control(), peers[0])) {
+        ++probe_count;
+        stream.record_send(get_context(), 0);
+        send_keys(peers[0], 1, 8);
+        receive_keys(peers[0]);
+        wait_for(round_trip);
+        acknowledge_keys(peers[0]);
+      }
+      wait_for(1ms);
+    }
+    return probe_count;
+  };
+  EXPECT_GE(count_probes(1ms), 19);
+  EXPECT_LE(count_probes(150ms), 7);
+}
+
 TEST_F(BulkTraffic, AcknowledgementNeedsAMessageOnlyIfNoReplyCarriesIt) {
   for (const NodeId peer : {peers[0], peers[1]}) {
     get_flow_control().on_header({}, {.sender = peer, .flow_sequence = 1});
