@@ -48,6 +48,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Stealing before running out](steal-policy.md)
 - [Remote steals, short rounds and start-up](steal-tuning.md)
 - [Running stolen chunks before the commit](speculative-steals.md)
+- [Chains of steals on machines that stall](steal-chains.md)
 - [Termination: waves that wait, and phases](termination.md)
 - [Short rounds](short-rounds.md)
 - [Starting and ending a round in few message delays](round-latency.md)

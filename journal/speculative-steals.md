@@ -26,7 +26,7 @@ late or repeated one needs no recovery, and the checks of the committed state ne
 | Question | Options | Choice |
 |---|---|---|
 | What does a thief hold back? | Only the progress that descends from the chunk; or every checkpoint | Every checkpoint (R38). Workers combine their result deltas, so descent would have to be tracked in each of them. A hold lasts one round trip. |
-| May it pass the work on? | No: 87.0%. Yes: 87.7% | Yes. Large tasks need it too, or only the neighbors of the first node would get any. Checkpoints form a queue, each behind the transfers that were accepted before its collection, so the waits cannot form a cycle. |
+| May it pass the work on? | No: 87.0%. Yes: 87.7% | Yes. Large tasks need it too, or only the neighbors of the first node would get any. Checkpoints form a queue, each behind the transfers that were accepted before its collection, so the waits cannot form a cycle. On machines that stall, that proved too generous (steal-chains.md). |
 | How does it roll back? | Reset the workers locally; evict the thief; begin a new term | A new term (R39). My first plan was the local reset. But a provisional bound is discarded by the term of its proposer (R28), so it would have outlived its task, and pruned the optimum. The term also tells the thief's own thieves, so no cancellation message exists. |
 | When? | After a timeout; when the sender's term has ended | A sixteenth of a lease after that. A victim that waits for a silent backup commits in the end, and a successor delivers what one backup has. A rollback is safe at any time, so the clock decides only its cost. |
 | How far can a rollback spread? | A limit on the depth; on the age | On the age, inherited along the chain (R40). A depth of 1 still reaches 50 thieves on T3L before a silent victim is evicted, and large tasks need a depth of log N. |

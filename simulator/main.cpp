@@ -32,7 +32,7 @@ struct SweepArguments {
 };
 
 struct StudyArguments {
-  StudySettings settings{.cluster = {.batching_probability = 0}};
+  StudySettings settings{.cluster = {.batching_probability = 0}, .has_stalls = true};
   std::string schedule_path;
   std::uint32_t core_count = 0;
   std::uint32_t group_size = 1;
@@ -88,6 +88,8 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   StudySettings& settings = arguments.settings;
   command.add_option("--schedule", arguments.schedule_path, "Joins, leaves, pauses and crashes")
       ->check(CLI::ExistingFile);
+  command.add_flag("--stalls,!--no-stalls", settings.has_stalls,
+                   "Stall each node briefly, for 3% of the time");
   command.add_option("--nodes", settings.initial_node_count, "At the start")
       ->check(CLI::Range(1U, max_scheduled_node_count));
   command.add_option("--workers", settings.worker_count, "Of each node")->check(CLI::Range(1, 1024));
@@ -238,6 +240,8 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
                    "Run clients in every seed, and kill all nodes after each fault phase");
   command.add_flag("--seed-members", arguments.options.has_seed_members,
                    "Start most nodes without the job directory in every seed");
+  command.add_flag("--stalls", arguments.options.has_stalls,
+                   "Stall all nodes briefly and often in every seed");
   command.add_flag("--overlaps", arguments.options.has_overlaps,
                    "Overlap notices with silences and joins, and accept only unavoidable losses");
   add_trace_option(command, arguments.options.trace_level)->excludes(count);

@@ -37,6 +37,10 @@ constexpr std::uint64_t key_seed_period = 5;
 /// In these seeds, most processes but the founder lack the job directory.
 constexpr std::uint64_t seed_member_seed_period = 11;
 
+/// Four seeds in this many have brief stalls, except for the low ones, which the tests run with and without.
+constexpr std::uint64_t stall_seed_period = 17;
+constexpr std::uint64_t max_seed_without_stalls = 10'000;
+
 struct RandomPlan {
   ClusterSettings cluster;
   ProcessMix mix;
@@ -44,6 +48,7 @@ struct RandomPlan {
   Duration settling_time{};  ///< From the start of the initial nodes to the fault phase.
   Duration fault_phase_duration{};
   bool respects_budget = true;
+  std::optional<Duration> stall_interval;
 };
 
 JobSettings draw_job_settings(Random& random) {
@@ -151,6 +156,8 @@ class RandomRun {
         simulation_(plan_.cluster, directory,
                     {.respects_budget = plan_.respects_budget,
                      .checks_losses = options.has_overlaps,
+                     .checks_idleness = true,
+                     .stall_interval = plan_.stall_interval,
                      .clients = std::move(clients)}),
         faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix),
         has_overlaps_(options.has_overlaps),
@@ -260,6 +267,12 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
     if (options.has_seed_members || seed % seed_member_seed_period == 0) {
       plan.mix.seed_member_probability = random.draw_element({0.5, 0.8, 1.0});
+    }
+    if (options.has_stalls || (seed > max_seed_without_stalls && seed % stall_seed_period < 4)) {
+      // Among a few nodes, stalls overlap only if they are frequent.
+      plan.stall_interval =
+          Random(plan.cluster.seed)
+              .draw_element({BriefStalls::typical_interval, BriefStalls::typical_interval / 4});
     }
     plan.cluster.trace_level = options.trace_level;
     plan.respects_budget = plan.respects_budget && !options.has_overlaps && !options.has_kills;

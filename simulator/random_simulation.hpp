@@ -14,6 +14,7 @@ struct RandomSimulationOptions {
   bool has_seed_members = false;   ///< Otherwise only some seeds have members without the job directory.
   bool has_tables = false;         ///< Every seed has six phases, and a TableChecker.
   bool has_large_results = false;  ///< In every seed, instead of one in 1,000.
+  bool has_stalls = false;         ///< See BriefStalls. Otherwise only some seeds above 10,000 have them.
   /// Replaces the faults by RandomFaults::inject_overlapping_faults(), on fast disks and beyond the budget.
   bool has_overlaps = false;
   /// If set, is called before the first process starts. Mutation tests install their defects here.

@@ -21,6 +21,12 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
   if (options.checks_losses) {
     cluster_.add_observer(loss_checker_.emplace(cluster_, faults_.get_budget()));
   }
+  if (options.checks_idleness) {
+    cluster_.add_observer(idleness_checker_.emplace(cluster_, faults_.get_budget()));
+  }
+  if (options.stall_interval) {
+    stalls_.emplace(cluster_, *options.stall_interval);
+  }
   if (options.checks_shards) {
     cluster_.add_observer(shard_checker_);
   }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "checkers/bound_checker.hpp"
+#include "checkers/idleness_checker.hpp"
 #include "checkers/liveness_checker.hpp"
 #include "checkers/loss_checker.hpp"
 #include "checkers/membership_checker.hpp"
 #include "checkers/object_checker.hpp"
 #include "checkers/shard_checker.hpp"
 #include "core/cluster.hpp"
+#include "faults/brief_stalls.hpp"
 #include "faults/fault_injector.hpp"
 
 namespace lifeline::detail::simulator {
@@ -31,6 +33,9 @@ struct SimulationOptions {
   bool checks_deadlines = true;
   /// LossChecker assumes that a handover takes far less than a lease.
   bool checks_losses = false;
+  /// IdlenessChecker assumes that FaultInjector causes all faults.
+  bool checks_idleness = false;
+  std::optional<Duration> stall_interval;  ///< See BriefStalls.
   /// Pass the same ones to all runs of a job.
   std::shared_ptr<JobClients> clients = std::make_shared<JobClients>();
 };
@@ -68,6 +73,8 @@ class Simulation {
   BoundChecker bound_checker_{cluster_};
   std::optional<LivenessChecker> liveness_checker_;
   std::optional<LossChecker> loss_checker_;
+  std::optional<IdlenessChecker> idleness_checker_;
+  std::optional<BriefStalls> stalls_;
 };
 
 }  // namespace lifeline::detail::simulator

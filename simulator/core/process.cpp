@@ -97,6 +97,24 @@ void Process::announce_leave() {
 }
 
 void Process::pause() {
+  is_pause_requested_ = true;
+  stop_threads();
+}
+
+void Process::stall_for(Duration duration) {
+  if (state_ != ProcessState::running) {
+    return;
+  }
+  cluster_->trace(this, "stalled for {:.3f} s", to_seconds(duration));
+  is_stalled_ = true;
+  stop_threads();
+  cluster_->get_events().schedule_after(duration, [this] {
+    is_stalled_ = false;
+    continue_threads();
+  });
+}
+
+void Process::stop_threads() {
   if (state_ == ProcessState::running) {
     pause_workers();
     state_ = ProcessState::paused;
@@ -139,7 +157,12 @@ Time Process::get_worker_event_time() const {
 }
 
 void Process::resume() {
-  if (state_ != ProcessState::paused) {
+  is_pause_requested_ = false;
+  continue_threads();
+}
+
+void Process::continue_threads() {
+  if (state_ != ProcessState::paused || is_pause_requested_ || is_stalled_) {
     return;
   }
   resume_workers();

@@ -81,6 +81,10 @@ class Process final : public Environment, public NetworkListener {
   void pause();
   void resume();
 
+  /// Like pause() and a resume() after `duration`, but neither ends the other early. Does nothing unless the
+  /// process is running.
+  void stall_for(Duration duration);
+
   /// Models workers that wait for a CPU while the network thread runs. The calls nest.
   void pause_workers();
   void resume_workers();
@@ -103,6 +107,9 @@ class Process final : public Environment, public NetworkListener {
  private:
   std::unique_ptr<SimulatedWorkers> make_workers();
 
+  void stop_threads();
+  void continue_threads();
+
   /// Polls now, or shortly, so that inputs also reach the node in batches.
   void finish_input();
   void poll_node();
@@ -120,6 +127,8 @@ class Process final : public Environment, public NetworkListener {
   ProcessSpec spec_;
   Duration clock_offset_;
   ProcessState state_ = ProcessState::running;
+  bool is_pause_requested_ = false;
+  bool is_stalled_ = false;
   ProcessHistory history_;
   bool has_ended_result_writer_role_ = false;
   bool has_own_result_ = false;  ///< In a directory that is not shared.

@@ -125,7 +125,9 @@ WorkerLoad ModelWorkers::get_load() const {
           .needs_work = needs_work_ && !is_stopped_,
           .has_published = unpublished_worker_count_ == 0,
           .has_key_records = chunk_pool_.get_key_record_size() > 0,
-          .is_ordered = chunk_pool_.is_ordered()};
+          .is_ordered = chunk_pool_.is_ordered(),
+          .core_count = static_cast<std::uint32_t>(
+              std::lround(context_->cores_per_worker * static_cast<double>(workers_.size())))};
 }
 
 bool ModelWorkers::advance_tasks() {
@@ -157,8 +159,9 @@ bool ModelWorkers::advance_tasks() {
 
   const WorkerLoad load = get_load();
   const WorkerLoad previous = std::exchange(notified_load_, load);
-  return load.needs_work != previous.needs_work || load.is_idle() != previous.is_idle() ||
-         (load.has_published && !previous.has_published) ||
+  return load.needs_work != previous.needs_work ||
+         load.needs_work_for_core() != previous.needs_work_for_core() ||
+         load.is_idle() != previous.is_idle() || (load.has_published && !previous.has_published) ||
          (load.has_key_records && !previous.has_key_records) ||
          (thief_worker_count_ > 0 && chunk_pool_.get_available_count() > previous_available_count);
 }

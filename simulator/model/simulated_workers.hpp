@@ -16,6 +16,8 @@ struct WorkContext {
   const Workload* workload = nullptr;
   const EventQueue* events = nullptr;
   Random* random = nullptr;
+  double cores_per_worker =
+      1;  ///< Below 1, Workload::task_duration holds while all workers of a node are busy.
   /// If set, may change each result of collect_progress(). For mutation tests.
   std::function<void(Progress&)> intercept_progress;
   /// The same for take_key_records().
@@ -23,7 +25,7 @@ struct WorkContext {
 
   std::uint64_t executed_task_count = 0;  ///< Includes tasks whose result was lost.
   Time last_task_time{};                  ///< When the latest task ended.
-  Duration message_delay{};  ///< The sum of the times by which TreeWorkers' tasks were preempted by messages.
+  Duration message_delay{};               ///< The worker time that TreeWorkers have lost to messages.
 };
 
 /// The interface through which a Process drives a model of its workers.

@@ -1,6 +1,7 @@
 #include "model/tree_workers.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 
 #include "lifeline/detail/codec.hpp"
@@ -120,8 +121,11 @@ void TreeWorkers::restart() {
 
 WorkerLoad TreeWorkers::get_load() const {
   WorkerLoad load{.busy_worker_count = chunk_pool_.get_held_count(),
+                  .running_worker_count = chunk_pool_.get_held_count(),
                   .available_chunk_count = chunk_pool_.get_available_count(),
-                  .has_published = unpublished_worker_count_ == 0};
+                  .has_published = unpublished_worker_count_ == 0,
+                  .core_count = static_cast<std::uint32_t>(
+                      std::lround(context_->cores_per_worker * static_cast<double>(workers_.size())))};
   const auto is_starving = [starvation_time = get_time() - get_starvation_timeout()](const Worker& worker) {
     return worker.stack.empty() && worker.idle_start_time <= starvation_time;
   };
@@ -138,8 +142,9 @@ bool TreeWorkers::advance_tasks() {
   const bool is_low = get_pending_size() < low_watermark_;
   low_watermark_ = is_low ? 0 : low_watermark_;
   schedule_next_event();
-  return is_low || load.needs_work != previous.needs_work || load.is_idle() != previous.is_idle() ||
-         (load.has_published && !previous.has_published) ||
+  return is_low || load.needs_work != previous.needs_work ||
+         load.needs_work_for_core() != previous.needs_work_for_core() ||
+         load.is_idle() != previous.is_idle() || (load.has_published && !previous.has_published) ||
          (thief_worker_count_ > 0 && load.available_chunk_count > previous.available_chunk_count);
 }
 
@@ -244,9 +249,12 @@ void TreeWorkers::continue_bag(Worker& worker, Time time) {
   }
   const Duration message_time = get_message_time_();
   const Duration uncharged_time = message_time - std::exchange(charged_message_time_, message_time);
-  const Duration delay = donor_count == workers_.size() ? uncharged_time : 0ns;
-  context_->message_delay += delay;
-  worker.task_end_time = time + delay + get_task_duration();
+  const double core_count = context_->cores_per_worker * static_cast<double>(workers_.size());
+  const Duration delay = donor_count >= std::lround(core_count) ? uncharged_time : 0ns;
+  context_->message_delay += std::chrono::round<Duration>(delay / context_->cores_per_worker);
+  const auto cpu_time = delay + (get_task_duration() * context_->cores_per_worker);
+  worker.task_end_time =
+      time + std::chrono::round<Duration>(cpu_time * std::max(donor_count / core_count, 1.0));
 }
 
 void TreeWorkers::publish_bag(Worker& worker, std::vector<Chunk> released_chunks) {

@@ -13,7 +13,8 @@ namespace lifeline::detail::simulator {
 
 /// A node's workers on a TaskTree or a RoundSearch, task by task. Like production workers, each has a private
 /// stack, and between two tasks it gives every second entry to the production ChunkPool if that lacks chunks.
-/// The CPU time of the node's messages delays a task unless a worker is idle.
+/// The busy workers share the cores, and the CPU time of the node's messages delays a task unless one is
+/// idle.
 class TreeWorkers final : public SimulatedWorkers {
  public:
   using Search = std::variant<const TaskTree*, RoundSearch>;

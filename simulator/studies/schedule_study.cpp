@@ -123,11 +123,15 @@ void write_latencies(const Cluster& cluster, std::uint32_t initial_node_count, s
 StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   JobDirectory directory;
   const NetworkConditions& network = settings.cluster.network;
-  Simulation simulation(settings.cluster, directory,
-                        {.checks_shards = false,
-                         .checks_deadlines = network.message_cpu_time == 0ns && !network.link_capacity &&
-                                             !settings.cluster.has_tree_workers()});
+  Simulation simulation(
+      settings.cluster, directory,
+      {.checks_shards = false,
+       .checks_deadlines =
+           network.message_cpu_time == 0ns && !network.link_capacity && !settings.cluster.has_tree_workers(),
+       .checks_idleness = true,
+       .stall_interval = settings.has_stalls ? std::optional(BriefStalls::typical_interval) : std::nullopt});
   Cluster& cluster = simulation.get_cluster();
+  cluster.get_work_context().cores_per_worker = settings.cores_per_worker;
   LoadMonitor monitor(cluster, settings.report_interval, output);
   RoundMonitor round_monitor(cluster);
   PhaseMonitor phase_monitor(cluster, output);

@@ -14,6 +14,7 @@ struct StudySettings {
   std::uint32_t worker_count = 32;
   /// The cores of a node, which run its workers and handle its messages, divided by `worker_count`.
   double cores_per_worker = 1;
+  bool has_stalls = false;      ///< See BriefStalls.
   std::uint32_t rack_size = 0;  ///< In slots. 0 means that racks are unknown.
   /// The initial nodes start one after another at this interval. The nodes of a later join start at once.
   Duration start_interval = 1ms;

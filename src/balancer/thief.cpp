@@ -56,7 +56,12 @@ void Thief::poll(const std::vector<Supply>& supplies, std::optional<std::uint8_t
   for (const Supply& supply : supplies) {
     record_supply(supply);
   }
-  const WorkerLoad load = workers_.get_load();
+  WorkerLoad load = workers_.get_load();
+  // While every core has a task, an idle worker costs nothing unless the tasks sleep, and a steal costs CPU
+  // time.
+  load.needs_work =
+      load.needs_work_for_core() ||
+      (load.needs_work && context_.is_due(supply_time_ + context_.get_settings().get_retry_interval()));
   const std::size_t node_count = context_.get_view().slots.size();
   has_given_up_ = load.is_idle();
   if (node_count < 2) {
@@ -112,6 +117,7 @@ void Thief::record_supply(const Supply& supply) {
     state_ = Supplied{};
   }
   joiner_retry_count_ = 0;
+  supply_time_ = context_.get_time();
   lifelines_.record_transfer(supply.sender);
   victims_.record_contact(supply.sender);
   if (supply.sender_load) {
@@ -156,8 +162,9 @@ void Thief::poll_stealing(Stealing& stealing, const WorkerLoad& load, std::uint6
       record_failure();
     }
   }
-  // Two answers would bring a single worker more than it can start.
-  const bool is_urgent = load.needs_work && get_worker_count() > 1 && context_.get_view().slots.size() > 2;
+  // Two answers would bring a single worker or core more than it can start.
+  const bool is_urgent = load.needs_work_for_core() && std::min(get_worker_count(), load.core_count) > 1 &&
+                         context_.get_view().slots.size() > 2;
   const std::size_t max_request_count = is_urgent ? 2 : 1;
   std::size_t request_count = count_pending_requests();
   for (; request_count < max_request_count && stealing.remaining_attempt_count > 0; ++request_count) {

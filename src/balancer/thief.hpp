@@ -100,6 +100,7 @@ class Thief {
   /// A joiner may have a single lifeline, which may be a joiner too. Until its first chunk it retries sooner,
   /// this many times.
   std::uint32_t joiner_retry_count_ = 6;
+  Time supply_time_{};    ///< Of the latest chunks.
   Time retry_time_{};     ///< For a node without lifelines.
   double mean_load_ = 0;  ///< A moving average of the victims' Workers::get_pending_size.
   Duration steal_latency_ = std::chrono::milliseconds(10);

@@ -1,7 +1,13 @@
 // R40: A node sends no speculative transfer while a commit or a delivery that it depends on is late: by a
 // sixteenth of a lease, plus the checkpoint's time at 50 MB/s. Without it, one silent victim holds back the
 // checkpoints of all nodes, and rolls all of them back.
+//
+// A node passes on work before its delivery only while work spreads: if it has had no delivery within that
+// sixteenth of a lease and this phase. The commits of a chain of transfers are serial, so with frequent
+// steals each would wait for the stalls of all earlier ones, and miss its deadline (journal/steal-chains.md).
 #include "tasks/speculation.hpp"
+
+#include <utility>
 
 namespace lifeline::detail {
 namespace {
@@ -12,6 +18,9 @@ constexpr double min_replication_bytes_per_second = 50e6;
 }  // namespace
 
 void Speculation::on_view() {
+  if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
+    relay_start_time_ = {};
+  }
   for (ReceivedTransfer& transfer : std::views::values(received_transfers_)) {
     if (transfer.rollback_time == never && !is_owner(transfer.sender, transfer.source)) {
       // The next primary delivers the chunks if one backup has the entry.
@@ -45,16 +54,19 @@ std::vector<Chunk> Speculation::accept_transfer(NodeId sender, SpeculativeTransf
   }
   if (!transfer.chunks.empty()) {
     const std::vector<ChunkId> ids = list_ids(transfer.chunks);
-    received_transfers_[next_ticket_++] = {.sender = sender,
-                                           .source = transfer.source,
-                                           .unconfirmed_chunks = {ids.begin(), ids.end()},
-                                           .relay_deadline = context_.get_time() + transfer.relay_duration};
+    const Time now = context_.get_time();
+    received_transfers_[next_ticket_++] = {
+        .sender = sender,
+        .source = transfer.source,
+        .unconfirmed_chunks = {ids.begin(), ids.end()},
+        .relay_deadline = now < relay_start_time_ ? Time{} : now + transfer.relay_duration};
   }
   return std::move(transfer.chunks);
 }
 
 // An id names the content of a chunk, so a delivery from any shard confirms it.
 void Speculation::confirm_chunks(std::vector<Chunk>& delivered_chunks) {
+  relay_start_time_ = context_.get_time() + context_.get_settings().get_retry_interval();
   for (auto entry = received_transfers_.begin(); entry != received_transfers_.end();) {
     std::set<ChunkId>& ids = entry->second.unconfirmed_chunks;
     std::erase_if(delivered_chunks, [&ids](const Chunk& chunk) { return ids.erase(chunk.id) > 0; });

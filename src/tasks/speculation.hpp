@@ -84,6 +84,8 @@ class Speculation {
   std::map<Ticket, ReceivedTransfer> received_transfers_;
   Ticket next_ticket_ = 0;
   std::deque<Time> commit_deadlines_;
+  Time relay_start_time_{};  ///< A transfer that arrives earlier must be delivered before the next is sent.
+  std::uint64_t phase_index_ = 0;
 };
 
 }  // namespace lifeline::detail

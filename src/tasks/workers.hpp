@@ -80,7 +80,10 @@ struct WorkerLoad {
   bool is_best_first = false;    ///< The priorities are bounds.
   /// Each permit is with a thread that is not blocked, and a chunk waits for one.
   bool is_saturated = false;
+  std::uint32_t core_count = UINT32_MAX;  ///< The CPUs on which the workers may run.
 
+  /// Differs from `needs_work` only if the workers outnumber the cores.
+  [[nodiscard]] bool needs_work_for_core() const { return needs_work && running_worker_count < core_count; }
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
 
@@ -93,8 +96,8 @@ struct ChunkQuota {
 };
 
 /// Called on the network thread only. No function waits for a task. The implementation must cause a call of
-/// Node::poll soon after `needs_work` or `is_idle()` changes, after `has_published` becomes true, and after a
-/// chunk becomes available while request_chunks() is in force.
+/// Node::poll soon after `needs_work`, `needs_work_for_core()` or `is_idle()` changes, after `has_published`
+/// becomes true, and after a chunk becomes available while request_chunks() is in force.
 class Workers {
  public:
   virtual ~Workers() = default;

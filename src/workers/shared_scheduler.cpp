@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "os/system.hpp"
 #include "program/mapped_files.hpp"
 
 namespace lifeline::detail {
@@ -17,7 +18,7 @@ constexpr auto spare_idle_timeout = std::chrono::seconds(2);
 }  // namespace
 
 SharedScheduler::Transaction::Transaction(SharedScheduler& owner)
-    : owner_(&owner), lock_(owner.lock_mutex()), old_load_(owner.scheduler_.get_load()) {
+    : owner_(&owner), lock_(owner.lock_mutex()), old_load_(owner.get_load()) {
   owner.scheduler_.advance_time(time_);
 }
 
@@ -57,8 +58,9 @@ SharedScheduler::Transaction::~Transaction() {
 
 bool SharedScheduler::Transaction::should_wake_network_thread() const {
   const Scheduler& scheduler = owner_->scheduler_;
-  const WorkerLoad load = scheduler.get_load();
+  const WorkerLoad load = owner_->get_load();
   return load.needs_work != old_load_.needs_work || load.is_idle() != old_load_.is_idle() ||
+         load.needs_work_for_core() != old_load_.needs_work_for_core() ||
          (load.has_published && !old_load_.has_published) ||
          (load.has_key_records && !old_load_.has_key_records) ||
          (load.needs_checkpoint && !old_load_.needs_checkpoint) ||
@@ -67,9 +69,16 @@ bool SharedScheduler::Transaction::should_wake_network_thread() const {
 
 SharedScheduler::SharedScheduler(const WorkerPoolOptions& options)
     : scheduler_(options.worker_count, options.process_start_time, options.process_signals),
-      spin_policy_(options.worker_count),
+      core_count_(static_cast<std::uint32_t>(get_allowed_cpus().size())),
+      spin_policy_(options.worker_count, core_count_),
       mailboxes_(scheduler_.get_threads().get_capacity()),
       callbacks_(options.callbacks) {}
+
+WorkerLoad SharedScheduler::get_load() const {
+  WorkerLoad load = scheduler_.get_load();
+  load.core_count = core_count_;
+  return load;
+}
 
 void SharedScheduler::reset(std::uint64_t chunk_origin) {
   const Transaction transaction(*this);

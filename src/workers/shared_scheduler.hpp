@@ -70,6 +70,9 @@ class SharedScheduler final {
   [[nodiscard]] Transaction begin_transaction() { return Transaction(*this); }
 
   [[nodiscard]] WorkerRequests& get_requests() { return scheduler_.get_requests(); }
+
+  /// Requires the lock.
+  [[nodiscard]] WorkerLoad get_load() const;
   [[nodiscard]] std::uint32_t get_worker_count() const { return scheduler_.get_worker_count(); }
   [[nodiscard]] CrashHistory& get_crash_history() { return crash_history_; }
 
@@ -138,6 +141,7 @@ class SharedScheduler final {
   }
 
   Scheduler scheduler_;
+  std::uint32_t core_count_;
   alignas(cache_line_size) SpinPolicy spin_policy_;
   std::vector<ThreadMailbox> mailboxes_;  ///< By thread index.
 

@@ -1,7 +1,5 @@
 #include "workers/spin_policy.hpp"
 
-#include <sched.h>
-
 #include <fstream>
 #include <thread>
 
@@ -12,11 +10,6 @@ namespace {
 
 constexpr auto sample_interval = std::chrono::milliseconds(20);
 
-std::uint32_t count_allowed_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 0;
-}
-
 std::uint32_t count_runnable_threads() {
   std::ifstream file = open_kernel_file("/proc/loadavg");
   double load_average = 0;
@@ -26,9 +19,6 @@ std::uint32_t count_runnable_threads() {
 }
 
 }  // namespace
-
-SpinPolicy::SpinPolicy(std::uint32_t worker_count)
-    : has_core_per_worker_(worker_count <= count_allowed_cores()) {}
 
 void SpinPolicy::refresh_sample(WorkerClock::time_point now) {
   WorkerClock::time_point sample_time = next_sample_time_.load(std::memory_order_relaxed);

@@ -18,7 +18,8 @@ inline void pause_processor() {
 /// Decides whether waiting threads may spin: only while no other thread needs their core. Thread-safe.
 class SpinPolicy {
  public:
-  explicit SpinPolicy(std::uint32_t worker_count);
+  SpinPolicy(std::uint32_t worker_count, std::uint32_t core_count)
+      : has_core_per_worker_(worker_count <= core_count) {}
 
   /// Samples the host's count of runnable threads, if the last sample is old.
   void refresh_sample(WorkerClock::time_point now);

@@ -203,7 +203,8 @@ void WorkerPool::set_pause_cause(PauseCause cause) {
 }
 
 WorkerLoad WorkerPool::get_load() const {
-  WorkerLoad load = scheduler_->lock()->get_load();
+  const auto lock = scheduler_->lock();
+  WorkerLoad load = scheduler_->get_load();
   load.is_best_first = load.is_ordered && program_->is_best_first();
   if (load.is_idle() && queue_.get_next_release_time() != never) {
     load.busy_worker_count = 1;  // The shard still has the chunks that the held progress removes.

@@ -3,6 +3,7 @@
 #include "membership/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
+#include "tasks/speculation.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -51,6 +52,35 @@ TEST_P(Balancer, SlowTransferCausesNoFurtherRequest) {
   };
   EXPECT_THROW(wait_for_packet(is_further_request, 11ms), std::runtime_error);
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(Balancer, IdleWorkerStealsAtOnceOnlyIfACoreIsIdle) {
+  const auto measure_request_delay = [this](double cores_per_worker) {
+    get_settings().workload.task_duration = 1s;
+    start_run(2, 60s);
+    get_cluster().get_work_context().cores_per_worker = cores_per_worker;
+    const Process& thief = get_cluster().start_process({.worker_count = 2});
+    const auto is_request = [endpoint = thief.get_endpoint()](const Packet& packet) {
+      return packet.source == endpoint && packet.get_type() == StealRequest::type;
+    };
+    get_cluster().get_network().add_interceptor(
+        [is_request](Packet& packet) { packet.is_dropped = is_request(packet); });
+    wait_for_packet(is_request);
+    // No delivery follows, so this copy of one task never commits.
+    inject_message(get_coordinator(), thief,
+                   SpeculativeTransfer{
+                       .source = {root_shard, get_config(root_shard).term},
+                       .chunks = {{.id = {.origin = 1},
+                                   .bytes = SharedBytes(get_settings().workload.encode_chunk({0, 1}))}}});
+    wait_until([&] { return thief.get_workers().get_load().busy_worker_count == 1; });
+    const Time start_time = get_cluster().get_time();
+    wait_for_packet(is_request);
+    return get_cluster().get_time() - start_time;
+  };
+  EXPECT_LT(measure_request_delay(1), 20ms);
+  const Duration delay = measure_request_delay(0.5);
+  EXPECT_GT(delay, 120ms);
+  EXPECT_LT(delay, 130ms);
 }
 
 TEST_P(Balancer, NodeInLongTasksRelaysDemand) {

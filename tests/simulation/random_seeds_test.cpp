@@ -104,6 +104,16 @@ TEST_P(KillsOfAllNodes, TakeBackNoReplyOfAMemberWithoutTheDirectory) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
 
+/// The parameter selects a block of consecutive seeds.
+using SeedsWithStalls = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(SeedsWithStalls, PassAllChecks) {
+  const SweepSummary summary = sweep_block(GetParam(), is_sanitized() ? 10 : 150, {.has_stalls = true});
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+}
+
+INSTANTIATE_TEST_SUITE_P(Blocks, SeedsWithStalls, testing::Range<std::uint64_t>(0, 2));
+
 TEST(FinishedRounds, PassAllChecks) {
   const SweepSummary summary = sweep_block(0, is_sanitized() ? 10 : 200, {.has_finish = true});
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);

@@ -205,6 +205,21 @@ TEST_P(SpeculationRules, R40NodesThatWaitForALateCommitPassOnNothing) {
   expect_exact_end();
 }
 
+TEST_P(SpeculationRules, R40ThiefWithARecentDeliveryPassesOnWorkOnlyAfterTheNextDelivery) {
+  request_work(*thief, get_coordinator());
+  ASSERT_TRUE(is_busy(*thief));
+  block_packets(
+      [endpoint = thief->get_endpoint()](const Packet& packet) {
+        return packet.destination == endpoint && packet.get_type() == MessageType::channel_data;
+      },
+      50ms, true);
+  request_work(*thief, *victim);
+  EXPECT_FALSE(request_work(*second_thief, *thief));
+  get_cluster().run_for(50ms);
+  EXPECT_TRUE(request_work(*second_thief, *thief));
+  expect_exact_end();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SpeculationRules, get_scenario_seeds());
 
 }  // namespace

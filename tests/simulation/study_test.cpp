@@ -62,6 +62,32 @@ TEST(Study, TreeIsSearchedExactlyUnderFaults) {
             RunStatus::finished);
 }
 
+/// Searches a tree with about 15 pending tasks for each of 96 one-core nodes, and returns the efficiency.
+double measure_narrow_tree(std::uint32_t worker_count) {
+  static const auto tree =
+      std::make_shared<const TaskTree>(uts::TreeParameters{.type = uts::TreeType::binomial,
+                                                           .branching_factor = 2000,
+                                                           .root_seed = 1,
+                                                           .parent_probability = 0.1996,
+                                                           .binomial_child_count = 5});
+  const StudySettings settings{
+      .cluster = {.workload = {.phase_task_counts = {tree->get_task_count()},
+                               .task_duration = worker_count * 276us},
+                  .tree = tree,
+                  .network = {.minimum_delay = 1ms, .maximum_jitter = 1ms, .message_cpu_time = 250us}},
+      .initial_node_count = 96,
+      .worker_count = worker_count,
+      .cores_per_worker = 1.0 / worker_count,
+      .has_stalls = true};
+  std::ostringstream output;
+  return run_study(settings, output).efficiency;
+}
+
+// If every thief passes on undelivered work, the stalls add up along the commits, and the efficiency is 35%.
+TEST(Study, BriefStallsDoNotAddUpOnADeepTree) {
+  EXPECT_GT(measure_narrow_tree(4), 0.42);
+}
+
 TEST(Study, RoundsWithARecordKeepAFifthOfTheTimeOf100SlowNodes) {
   constexpr std::uint32_t node_count = 100;
   constexpr int tasks_per_node = 200;
