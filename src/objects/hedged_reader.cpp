@@ -110,7 +110,7 @@ void HedgedReader::send_lookups(std::uint32_t shard_index, const std::vector<Cal
     const auto part = calls | std::views::drop(first) | std::views::take(max_lookup_size);
     Lookup lookup{.shard_index = shard_index,
                   .calls = {part.begin(), part.end()},
-                  .is_relayed = load_.uses_relays(),
+                  .is_relayed = load_.allows_relays(),
                   .is_routed = is_routed,
                   .send_time = context_.get_time()};
     if (send_request(++last_request_id_, lookup)) {

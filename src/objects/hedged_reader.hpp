@@ -9,7 +9,7 @@ namespace lifeline::detail {
 
 /// Passes calls to the router. A shard answers those only while all of its replicas do, so while it stalls,
 /// two replicas are asked for the table entries, and the first committed one completes its call (R280). Those
-/// are backups if possible, and the requests take the route of the calls, so a slow primary gets no further
+/// are backups if possible, and the requests take the relays, so a slow primary gets no further
 /// load and no replica a further connection (journal/slow-shards.md).
 class HedgedReader {
  public:

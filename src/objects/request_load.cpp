@@ -5,8 +5,9 @@
 namespace lifeline::detail {
 namespace {
 
-/// Twice the threads of a worker, so tasks that wait for each call never reach it. Their latency matters more
-/// than their packets.
+/// Half of the threads of a worker.
+constexpr std::size_t min_relayed_call_count_per_worker = 8;
+/// Twice those threads, so tasks that wait for each call never reach it.
 constexpr std::size_t min_bulk_call_count_per_worker = 32;
 /// Four for each relay of a row of 1,000 members.
 constexpr std::size_t min_bulk_call_count = 128;
@@ -17,30 +18,51 @@ constexpr std::size_t max_relayed_size = std::size_t{32} << 10U;
 constexpr int stall_factor = 4;
 constexpr int mean_sample_count = 32;
 
+/// Whether all nodes tend to make `call` at once, when a search starts or improves its bound.
+bool is_bound_call(const Call& call) {
+  return call.set_up_step == 0 &&
+         (call.opcode == Opcode::watch ||
+          ((call.opcode == Opcode::provisional_update || call.opcode == Opcode::combine) &&
+           is_record_type(call.type)));
+}
+
 }  // namespace
 
 void RequestLoad::begin_phase() {
   bulk_deadline_.reset();
-  direct_deadline_ = {};
+  exclusion_deadline_ = blocking_call_deadline_ = {};
 }
 
 // Set-up code runs on one node and has no spare thread, so only its latency matters.
 void RequestLoad::on_call(const Call& call) {
+  if (is_bound_call(call)) {
+    return;
+  }
+  blocking_call_deadline_ = get_route_deadline();
   if (call.set_up_step != 0 || call.opcode == Opcode::read_constant ||
       call.argument.size() > max_relayed_size) {
-    extend_direct_requests();
+    exclusion_deadline_ = get_route_deadline();
   }
 }
 
-void RequestLoad::extend_direct_requests() {
-  direct_deadline_ = context_.get_time() + context_.get_settings().lease;
+// A primary that is slow then gets bundles from its column instead of packets from all members.
+void RequestLoad::on_probe(std::uint32_t shard_index) {
+  if (allows_relays()) {
+    stall_deadlines_[shard_index] = get_route_deadline();
+  }
 }
 
-bool RequestLoad::uses_relays() const {
-  return context_.uses_group_commit() && (has_bulk_calls() || context_.get_time() >= direct_deadline_);
+bool RequestLoad::allows_relays() const {
+  return context_.uses_group_commit() && (has_bulk_calls() || context_.get_time() >= exclusion_deadline_);
 }
 
-// A request that overtakes another must be repeated, so the route changes rarely.
+bool RequestLoad::is_relayed(std::uint32_t shard_index) const {
+  const Time now = context_.get_time();
+  const auto stall = stall_deadlines_.find(shard_index);
+  return allows_relays() && (now >= blocking_call_deadline_ || now < backlog_deadline_ ||
+                             (stall != stall_deadlines_.end() && now < stall->second));
+}
+
 void RequestLoad::poll(bool has_new_calls) {
   if (bulk_deadline_ ? !context_.is_due(*bulk_deadline_) : !has_new_calls) {
     return;
@@ -48,7 +70,11 @@ void RequestLoad::poll(bool has_new_calls) {
   const JobSettings& settings = context_.get_settings();
   const std::size_t worker_count = context_.get_view().find_member(context_.get_self())->process.worker_count;
   const std::size_t threshold = std::max(min_bulk_call_count, min_bulk_call_count_per_worker * worker_count);
-  if (!context_.uses_group_commit() || router_.count_calls() < threshold) {
+  const std::size_t call_count = context_.uses_group_commit() ? router_.count_calls() : 0;
+  if (call_count > 0 && call_count >= min_relayed_call_count_per_worker * worker_count) {
+    backlog_deadline_ = get_route_deadline();
+  }
+  if (call_count < threshold) {
     return bulk_deadline_.reset();
   }
   if (!bulk_deadline_) {
@@ -59,8 +85,8 @@ void RequestLoad::poll(bool has_new_calls) {
 }
 
 void RequestLoad::on_reply(const ObjectReply& reply) {
-  if (reply.results.size() > max_relayed_size) {
-    extend_direct_requests();
+  if (reply.results.size() > max_relayed_size && context_.get_time() < blocking_call_deadline_) {
+    exclusion_deadline_ = get_route_deadline();
   }
   if (reply.is_probe || reply.shard_index >= router_.get_routes().routes.size()) {
     return;

@@ -114,9 +114,9 @@ TEST_P(LargeJob, ReadsOfTasksContactNoBackup) {
     }
   };
   start_reads();
-  wait_for_second_hop(MessageType::object_request);
+  EXPECT_THAT(record_peers({MessageType::object_request}, 1s), testing::Not(testing::IsEmpty()));
   start_reads();
-  EXPECT_THAT(record_peers({MessageType::term_query, MessageType::object_request}, 2s), testing::IsEmpty());
+  EXPECT_THAT(record_peers({MessageType::term_query}, 2s), testing::IsEmpty());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
@@ -145,6 +145,31 @@ TEST_P(LargeJob, StalledProposalsCauseNoPingsToTheirHome) {
     EXPECT_TRUE(!recipients.contains(home.get_endpoint()) ||
                 earlier_peers[sender].contains(home.get_endpoint()));
   }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeJob, StalledReadsMoveToTheRelaysAndCauseNoPings) {
+  get_settings().workload.uses_objects = true;
+  start_run(node_count, 12s);
+  Process& home = wait_for_record_home();
+  PeerSets earlier_peers = record_peers({MessageType::ping}, 4s);
+  block_packets(
+      [&home](const Packet& packet) {
+        return packet.destination == home.get_endpoint() && packet.get_type() == MessageType::object_request;
+      },
+      1500ms, true);
+  std::vector<CallPointer> calls;
+  for (Process* process : get_cluster().get_live_processes()) {
+    calls.push_back(make_call({.address = make_named_address("incumbent")}, 0, Opcode::read, {}));
+    calls.back()->is_read_only = true;
+    process->get_objects().get_access().start_call(calls.back(), false);
+  }
+  const auto is_new_pinger = [&](const auto& entry) {
+    return entry.second.contains(home.get_endpoint()) &&
+           !earlier_peers[entry.first].contains(home.get_endpoint());
+  };
+  EXPECT_LE(std::ranges::count_if(record_peers({MessageType::ping}, 1s), is_new_pinger), 2);  // The backups.
+  EXPECT_TRUE(std::ranges::all_of(calls, [](const CallPointer& call) { return call->is_done != 0; }));
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
