@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "lifeline/detail/codec.hpp"
+#include "model/task_stack.hpp"
 #include "workers/chunk_reserve.hpp"
 
 namespace lifeline::detail::simulator {
@@ -27,23 +28,6 @@ std::vector<std::uint32_t> decode_stack(BytesView bytes) {
   std::vector<std::uint32_t> stack(bytes.size() / task_size);
   std::memcpy(stack.data(), bytes.data(), bytes.size());
   return stack;
-}
-
-/// Like SearchBag::divide_bag on a TaskStack.
-void divide_stack(std::vector<std::uint32_t>& stack, std::uint32_t share_count, std::vector<Chunk>& output) {
-  while (share_count > 0 && stack.size() > 1) {
-    std::vector<std::uint32_t> share;
-    std::size_t kept_count = stack.size() % 2;
-    for (std::size_t index = kept_count; index < stack.size(); index += 2) {
-      share.push_back(stack[index]);
-      stack[kept_count++] = stack[index + 1];
-    }
-    stack.resize(kept_count);
-    const std::uint32_t nested_count = (share_count - 1) / 2;
-    divide_stack(share, nested_count, output);
-    output.push_back(encode_stack(share));
-    share_count -= nested_count + 1;
-  }
 }
 
 }  // namespace
@@ -240,7 +224,7 @@ void TreeWorkers::continue_bag(Worker& worker, Time time) {
   std::vector<Chunk> shares;
   if (const std::uint32_t missing_count = count_missing_chunks(); missing_count > 0) {
     held_task_count_ -= worker.stack.size();
-    divide_stack(worker.stack, (missing_count + donor_count - 1) / donor_count, shares);
+    divide_stack(worker.stack, (missing_count + donor_count - 1) / donor_count, shares, encode_stack);
     held_task_count_ += worker.stack.size();
   }
   if (!shares.empty() || worker.must_publish || worker.has_proposal) {
