@@ -3,6 +3,8 @@
 **Problem.** A closure on 64 nodes, each with 5 MB/s, 1,200 packets/s and queues of 100 ms, evicted 292 nodes and had no result after 80 s. Each stream had
 its own window and probe timer, so their sum grew with the node count.
 
+[A budget of packets](packet-budget.md) has since replaced the pacing that this entry describes.
+
 **Roofline.** A key costs 64 bytes: four records, and two backups each of its partition and its task shard. 500,000 keys per node take 6.4 s, and each packet
 0.83 ms more. Plain TCP needs 10.8 s. The chosen design sends about 12,700 packets per node, so its links are busy for 18 s. Packets are the bottleneck.
 

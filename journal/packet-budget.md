@@ -46,8 +46,10 @@ Closures of 10^6 keys per node on two clusters of 300 one-core machines. Each fi
 | 2 | Both, with 2 bursts per round trip, and bundles 8 round trips apart | Over 13 | 1,230 |
 | 2 | Both, with Zipf keys | 18.5 | 1,790 |
 
+The runs precede the last two changes of the next section.
+
 **The slowest machine decides a run, so these times rank no variant.** On the second cluster the median node had sent 95% of its keys after 7 s. In both long runs that I traced, one machine lost over a third of its time
-to the hypervisor, was never idle, and sent 1 to 4 MB/s while the others had sent 30. Nearly all the gain comes from removing the timer: a budget four times as large changes little.
+to the hypervisor, was never idle, and sent 1 to 4 MB/s while the others had sent 30. The budget was not measured apart from the removal of the timer. One that is four times as large changes little, so most of the gain is probably the timer's.
 
 **Roofline.** Two seconds of one run had 34 MB and 2,025 packets at 90% of the CPU, and 1.7 MB and 2,850 packets at 77%. So a sent packet costs 260 µs, including the received one, and a byte only 11 ns.
 A node's 105 MB take 1.2 s, and its 14,000 to 18,000 packets 3.6 to 4.7 s. I had assumed 40 ns for a byte. The nodes made 16,800 writes for 18,000 packets, so TCP adds few acknowledgements of its own.
@@ -58,7 +60,7 @@ A node's 105 MB take 1.2 s, and its 14,000 to 18,000 packets 3.6 to 4.7 s. I had
 |---|---|---|
 | The slowest nodes had 10 MB queued at the minimum window, some with a fifth of their CPU idle. Their acknowledgements waited behind the traffic toward them. | The window follows twice the delay on the way to the peer, from the peer's timestamps, within an eighth of the round trip's excess and all of it. | None that I could measure. The slow machines of the second cluster had no idle time, and their windows still fell to 128 to 640 KiB. |
 | Appends and their replies were 10,000 to 12,000 of a node's messages. | The partitions of a node start small insertions together, up to 20 ms apart. | 3,400 appends instead of 6,100, and 14,300 writes instead of 18,200 |
-| A table's tasks waited for the first machine, which has two nodes and the coordinator, also as a relay. | An origin takes the other corner of the grid if its relay is slow or on the coordinator's host. | Not measured on the machines. In the simulator, that node relays under a fifth of its former share. |
+| A table's tasks waited for the first machine, which has two nodes and the coordinator, also as a relay. | An origin takes the other corner of the grid if its relay is slow or on the coordinator's host. | Not measured on the machines. In the simulator, such a node relays under a fifth of its former share, and a table search on 100 nodes with brief stalls took 3.55 s instead of 3.81 s (one seed). |
 | With 5 of 72 links at 40% of 5 MB/s and 1,200 packets/s, each slow node answered about 140 probes a second, on a link of 480 packets/s. Pacing had damped them. | A stream probes a slow peer for a commit every 2 s instead of every 0.5 s. | 68 s instead of over 80 and over 120. The old code took 86 s and over 80. Single runs on a loaded host, without an eviction. |
 
 The closure on 64 equal links of that kind took 25.3 s on that host, without an eviction.
