@@ -279,6 +279,7 @@ def has_unsuitable_constructor(kind: Any) -> bool:
     return (
         issubclass(kind, BaseException)
         and isinstance(kind.__init__, FunctionType)
+        and not list_slots(kind)  # The reduction omits them, so only `__init__` can restore them.
         and not any(isinstance(method, FunctionType) for method in (kind.__reduce__, kind.__reduce_ex__))
     )
 

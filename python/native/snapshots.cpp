@@ -254,9 +254,6 @@ py::list add_cached_value(py::handle owner, py::handle name, py::handle value) {
         instances.append(snapshot->object);
       }
     }
-    Snapshot& child = *find_snapshot(value.ptr());
-    child.holders.push_back(holder);
-    holder->children.push_back(&child);
   }
   return instances;
 }

@@ -48,7 +48,10 @@ constinit thread_local WriteCheck* current_check = nullptr;
 /// function.
 class WriteCheck {
  public:
-  explicit WriteCheck(StaticVariables& values) : values_(&values) { current_check = this; }
+  WriteCheck(StaticVariables& values, bool ignores_thread_locals)
+      : values_(&values), ignores_thread_locals_(ignores_thread_locals) {
+    current_check = this;
+  }
   ~WriteCheck() { current_check = nullptr; }
   WriteCheck(const WriteCheck&) = delete;
   WriteCheck& operator=(const WriteCheck&) = delete;
@@ -80,6 +83,9 @@ class WriteCheck {
   void compare_values() {
     if (is_active()) {
       changed_variable_ = values_->find_changed_variable([this](const ElfFile::Variable& variable) {
+        if (ignores_thread_locals_ && variable.is_thread_local) {
+          return false;
+        }
         return std::ranges::none_of(initialized_names_, [&](const std::string& name) {
           return get_base_name(variable.name).starts_with(name);
         });
@@ -88,6 +94,7 @@ class WriteCheck {
   }
 
   StaticVariables* values_;
+  bool ignores_thread_locals_;
   /// The base names of the variables whose initializers are running. The name is empty for a variable of the
   /// runtime or of a stripped executable, and all writes are then exempt.
   std::vector<std::string> initialized_names_;
@@ -104,14 +111,15 @@ void call_current_check(const auto& function) {
 
 /// Sets `values` to those before the call, and returns a variable that `function` has changed.
 std::optional<std::string> call_with_write_check(const std::function<void()>& function,
-                                                 std::optional<StaticVariables>& values) {
+                                                 std::optional<StaticVariables>& values,
+                                                 bool ignores_thread_locals = false) {
   fill_library_caches();
   values = StaticVariables::record_values_or_sections();
   if (!values) {
     function();
     return std::nullopt;
   }
-  WriteCheck check(*values);
+  WriteCheck check(*values, ignores_thread_locals);
   function();
   return check.finish_check();
 }
@@ -149,9 +157,10 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
   return problem;
 }
 
-std::optional<std::string> find_static_write(const std::function<void()>& function) {
+std::optional<std::string> find_static_write(const std::function<void()>& function,
+                                             bool ignores_thread_locals) {
   std::optional<StaticVariables> values;
-  return call_with_write_check(function, values);
+  return call_with_write_check(function, values, ignores_thread_locals);
 }
 
 void require_initial_static_variables() {

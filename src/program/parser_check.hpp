@@ -16,7 +16,8 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
 
 /// Calls `function`, and describes a static variable that it has changed. This works in a stripped executable
 /// too, but no other thread of the runtime may be running.
-std::optional<std::string> find_static_write(const std::function<void()>& function);
+std::optional<std::string> find_static_write(const std::function<void()>& function,
+                                             bool ignores_thread_locals = false);
 
 /// Throws InputError if a static variable or the rounding mode has changed since the first
 /// parse_with_static_check() of this process, or if that is unknown.

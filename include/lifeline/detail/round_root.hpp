@@ -43,9 +43,11 @@ class RoundRoot {
   /// Gives the calling thread the thread_local variables that `make_root` sets.
   void prepare_thread() {
     if (sets_thread_locals_) {
-      const std::scoped_lock lock(mutex_);
+      std::unique_lock lock(mutex_);
       if (!prepared_threads_.contains(get_thread_number())) {
+        lock.unlock();  // The workers call `make_root` in parallel.
         make_root_bag(*search_, *round_);
+        lock.lock();
         prepared_threads_.insert(get_thread_number());
       }
     }

@@ -549,6 +549,9 @@ class SearchProgram final : public Program,
   /// Without rounds, `make_root` completes the construction. So `combine` and `report` can read the static
   /// variables that it sets, and the nodes compare the declared ones.
   void make_only_root() const {
+    if (!is_thread_safe()) {
+      return;  // Each worker calls it after the fork, or all would share what a solver initializes in it.
+    }
     std::visit(
         [&]<typename Search>(const Search& search) {
           if constexpr (!HasSetUp<Search> && !HasNextRound<Search>) {
@@ -565,7 +568,7 @@ class SearchProgram final : public Program,
     if (role_ != ProblemRole::job || requires { Problem::get_template_command(); }) {
       return nullptr;
     }
-    const std::scoped_lock lock(root_mutex_);
+    std::unique_lock lock(root_mutex_);
     auto root = std::static_pointer_cast<RoundRoot<Search>>(root_);
     if (phase.index < root_phase_.index && phase.execution_number < root_phase_.execution_number) {
       return nullptr;  // The round has ended, and the tasks of a later one read the variables.
@@ -575,6 +578,7 @@ class SearchProgram final : public Program,
       root_phase_ = phase;
     }
     root_phase_.execution_number = std::max(root_phase_.execution_number, phase.execution_number);
+    lock.unlock();
     root->prepare_thread();
     return root;
   }
