@@ -15,6 +15,7 @@ lifeline_add_layer(objects
     object_service.cpp
     page_cache.cpp
     page_fetcher.cpp
+    proposal_filter.cpp
     read_batcher.cpp
     replica_watcher.cpp
     reply_gate.cpp

@@ -9,7 +9,14 @@ namespace {
 /// Merging an update takes as long as copying this many bytes.
 constexpr std::size_t bytes_per_update = 256;
 
+constexpr std::uint32_t pending_home_index = UINT32_MAX;
+
 }  // namespace
+
+ObjectAddress make_pending_address(ObjectAddress address) {
+  address.home_index = pending_home_index;
+  return address;
+}
 
 Proposer get_proposer(const MemberContext& context, NodeId member) {
   const View& view = context.get_view();
@@ -45,6 +52,14 @@ void BoundSpreader::on_view(const TreePosition& tree) {
   proposers_.insert(own_proposer);
 }
 
+std::optional<BytesView> BoundSpreader::find_committed_record(const ObjectAddress& address,
+                                                              TypeId type) const {
+  const auto position = positions_.find(address);
+  const BoundUpdate* update = position != positions_.end() ? &position->second->second.update : nullptr;
+  return update != nullptr && update->type == type ? std::optional(update->get_committed_record())
+                                                   : std::nullopt;
+}
+
 // R28: the view that lets other workers repeat a proposer's tasks also ends its proposals.
 bool BoundSpreader::is_rolled_back(const Proposer& proposer) const {
   const ShardConfig* shard = context_.get_view().find_shard(proposer.shard);
@@ -75,10 +90,11 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
   }
   for (BoundUpdate update : updates) {
     update.discard_provisional_record(should_discard_);
-    if (const auto position = positions_.find(remove_home(update.address)); position == positions_.end()) {
-      positions_.emplace(
-          remove_home(update.address),
-          entries_.emplace_hint(entries_.end(), ++last_revision_, Entry{.update = update, .source = source}));
+    const bool is_pending = update.address.home_index == pending_home_index;
+    const ObjectAddress address = is_pending ? update.address : remove_home(update.address);
+    if (const auto position = positions_.find(address); position == positions_.end()) {
+      positions_.emplace(address, entries_.emplace_hint(entries_.end(), ++last_revision_,
+                                                        Entry{.update = update, .source = source}));
     } else if (position->second->second.update.merge(update)) {
       auto node = entries_.extract(position->second);
       node.key() = ++last_revision_;
@@ -90,7 +106,9 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
     if (update.mark) {
       proposers_.insert(update.mark->proposer);
     }
-    gateway_.merge_bound(update);
+    if (!is_pending) {  // A task must see no bound that its next read could miss.
+      gateway_.merge_bound(update);
+    }
     context_.wake_at(context_.get_time());
   }
 }

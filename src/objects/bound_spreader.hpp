@@ -15,6 +15,9 @@ namespace lifeline::detail {
 /// Returns the current workers of `member`.
 Proposer get_proposer(const MemberContext& context, NodeId member);
 
+/// Returns the address under which the best pending value of the record at `address` is announced (R109).
+ObjectAddress make_pending_address(ObjectAddress address);
+
 /// Floods committed records along the tree, and passes them to the workers. All of it is soft state that
 /// ends with the phase.
 class BoundSpreader {
@@ -24,9 +27,14 @@ class BoundSpreader {
   void on_view(const TreePosition& tree);
   void poll();
 
-  /// `updates` must be committed at their home (R11). `source` already has them.
+  /// `updates` must be committed at their home (R11), or have a pending address. `source` already has them.
   void merge_updates(std::uint64_t phase_index, const std::vector<BoundUpdate>& updates,
                      NodeId source = NodeId::none);
+
+  /// Returns nothing unless a record of `type` has been announced at `address`, which is pending or has no
+  /// home.
+  [[nodiscard]] std::optional<BytesView> find_committed_record(const ObjectAddress& address,
+                                                               TypeId type) const;
 
   [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
 

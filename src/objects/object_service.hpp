@@ -10,6 +10,7 @@
 #include "objects/constant_cache.hpp"
 #include "objects/hedged_reader.hpp"
 #include "objects/home_service.hpp"
+#include "objects/proposal_filter.hpp"
 #include "objects/read_batcher.hpp"
 #include "objects/replica_watcher.hpp"
 #include "objects/request_load.hpp"
@@ -59,6 +60,7 @@ class ObjectService final : private RequestSender {
   }
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }
+  [[nodiscard]] ProposalFilter& get_proposal_filter() { return proposal_filter_; }
   [[nodiscard]] const HomeService& get_home() const { return home_; }
   [[nodiscard]] HomeService& get_home() { return home_; }
 
@@ -92,6 +94,7 @@ class ObjectService final : private RequestSender {
   ReadBatcher read_batcher_{context_,
                             [this](CallPointer call) { hedged_reader_.submit_call(std::move(call)); }};
   BoundSpreader bounds_;
+  ProposalFilter proposal_filter_{context_, bounds_};
   ConstantCache constants_;
   HomeService home_;
   UpdateForwarder forwarder_;

@@ -1,5 +1,6 @@
 #include "tasks/deferred_flusher.hpp"
 
+#include "object_store/packed_updates.hpp"
 #include "objects/update_combiner.hpp"
 #include "tasks/task_machine.hpp"
 
@@ -30,10 +31,14 @@ struct FlushInput {
   bool may_retain = false;
 };
 
-DeferredFlush compute_flush(const FlushInput& input) {
+/// `filter` is null except for this node's own shard, on the network thread.
+DeferredFlush compute_flush(const FlushInput& input, const ProposalFilter* filter) {
   std::vector<BytesView> batches(input.batches.size());
   std::ranges::transform(input.batches, batches.begin(), &SharedBytes::get_view);
-  const Bytes updates = combine_updates(batches);
+  Bytes updates = combine_updates(batches);
+  if (filter != nullptr) {
+    updates = filter->select_necessary_updates(updates);
+  }
   DeferredFlush flush{.consumed_batch_count = batches.size()};
   if (input.may_retain) {
     std::size_t byte_count = 0;
@@ -78,7 +83,8 @@ void DeferredFlusher::poll() {
       busy_flush_time_ = choose_flush_time();
     }
     const bool is_full = updates.get_byte_count() >= max_deferred_byte_count;
-    const bool is_urgent = !is_own || machine.get_chunks().empty() || updates.has_record();
+    const bool is_urgent =
+        !is_own || machine.get_chunks().empty() || (updates.has_record() && !hold_record_updates(*primary));
     const bool is_due = context_.is_due(is_urgent ? idle_flush_time : busy_flush_time_);
     if (!objects_.request_routes().routes.empty() && (is_due || is_full) &&
         !flushing_shards_.contains(primary->get_config().id) && !has_full_outbox(*primary)) {
@@ -86,6 +92,25 @@ void DeferredFlusher::poll() {
     }
     is_backlogged_ |= updates.get_byte_count() >= 2 * max_deferred_byte_count;
   }
+}
+
+/// Returns whether the updates of this node's own shard wait. Their values are then announced (R109).
+bool DeferredFlusher::hold_record_updates(Primary& primary) {
+  const DeferredUpdates& updates = get_task_machine(primary).get_deferred_updates();
+  if (updates.get_byte_count() > max_uncombined_bytes ||
+      context_.is_due(objects_.get_proposal_filter().get_hold_deadline())) {
+    return false;
+  }
+  if (const SharedBytes& last_batch = updates.get_batches().back();
+      std::exchange(announced_batch_, last_batch) != last_batch) {
+    primary.call_after_commit([this, phase_index = phase_index_, batches = updates.get_batches()] {
+      for (const SharedBytes& batch : batches) {
+        objects_.get_proposal_filter().announce_pending_updates(phase_index,
+                                                                unpack_updates(batch.get_view()));
+      }
+    });
+  }
+  return true;
 }
 
 /// The flushes of several nodes share the packets of a relay only if they are simultaneous. All members
@@ -129,13 +154,15 @@ void DeferredFlusher::start_flush(Primary& primary, bool may_retain) {
     input.byte_count += DeferredUpdates::get_batch_bytes(input.batches.emplace_back(*batch));
   }
   if (input.byte_count <= max_uncombined_bytes) {
-    return submit_flush(primary, compute_flush(input), batches.size());
+    const bool is_own = primary.get_config().owner == context_.get_self();
+    return submit_flush(primary, compute_flush(input, is_own ? &objects_.get_proposal_filter() : nullptr),
+                        batches.size());
   }
   const ShardConfig& config = primary.get_config();
   flushing_shards_.insert(config.id);
   const auto flush = std::make_shared<DeferredFlush>();
   strand_.post_operation(
-      [flush, input = std::move(input)] { *flush = compute_flush(input); }, 0,
+      [flush, input = std::move(input)] { *flush = compute_flush(input, nullptr); }, 0,
       [this, flush, table = table_, shard = config.id, term = config.term, batch_count = batches.size()] {
         flushing_shards_.erase(shard);
         // Within a term, the oldest batches change only by this node's flushes.

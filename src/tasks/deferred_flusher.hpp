@@ -21,6 +21,7 @@ class DeferredFlusher {
   [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
  private:
+  bool hold_record_updates(Primary& primary);
   [[nodiscard]] Time choose_flush_time() const;
   [[nodiscard]] bool has_full_outbox(const Primary& primary) const;
   [[nodiscard]] bool has_current_routes(const RoutingTable& table) const;
@@ -36,6 +37,7 @@ class DeferredFlusher {
   std::set<ShardId> flushing_shards_;  ///< The strand computes their flush.
   Time busy_flush_time_ = never;       ///< Of this node's own shard.
   Time idle_flush_time_{};
+  SharedBytes announced_batch_;  ///< The last one for which hold_record_updates() has awaited a commit.
   Epoch epoch_ = 0;
   Time view_time_{};  ///< Of the first poll in `epoch_`.
   std::uint64_t phase_index_ = 0;

@@ -134,6 +134,14 @@ TEST_P(LargeJob, StalledProposalsCauseNoPingsToTheirHome) {
   start_run(node_count, 12s);
   Process& home = wait_for_record_home();
   PeerSets earlier_peers = record_peers({MessageType::ping}, 4s);
+  // The replicas of a stalled shard watch each other.
+  for (const ShardConfig& shard : get_view().shards) {
+    if (shard.kind == ShardKind::objects && shard.has_replica(home.get_id())) {
+      for (const Process* replica : get_processes(shard.replicas)) {
+        earlier_peers[replica->get_endpoint()].insert(home.get_endpoint());
+      }
+    }
+  }
   wait_for_second_hop(MessageType::object_request);
   // Without the acknowledgements of its backups, the home answers no request.
   block_packets(
