@@ -1,6 +1,7 @@
 #include "model/blocking_workers.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "lifeline/detail/codec.hpp"
@@ -74,6 +75,13 @@ std::vector<Chunk> BlockingWorkers::withdraw_chunks(const ChunkQuota& quota) {
 void BlockingWorkers::restart() {
   scheduler_.restart();
   dispatch_grants();
+}
+
+WorkerLoad BlockingWorkers::get_load() const {
+  WorkerLoad load = scheduler_.get_load();
+  load.core_count =
+      static_cast<std::uint32_t>(std::lround(context_->cores_per_worker * scheduler_.get_worker_count()));
+  return load;
 }
 
 void BlockingWorkers::resume() {
@@ -213,8 +221,9 @@ void BlockingWorkers::continue_task(Thread& thread) {
   const bool is_computing = settings_->kind == CallSettings::Kind::accumulators &&
                             scheduler_.get_permits().get_free_count() == 0 && thread.state == State::running;
   thread.state = State::running;
-  thread.event_time = get_time() + search.get_task_duration() +
-                      (is_computing ? uncharged_time * scheduler_.get_worker_count() : 0ns);
+  thread.event_time =
+      get_time() + search.get_task_duration() +
+      (is_computing ? std::chrono::round<Duration>(uncharged_time / context_->cores_per_worker) : 0ns);
 }
 
 void BlockingWorkers::publish_bag(Thread& thread, NextStep next_step, std::vector<Chunk> released_chunks) {

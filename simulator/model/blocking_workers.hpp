@@ -31,7 +31,7 @@ class BlockingWorkers final : public SimulatedWorkers {
   Progress collect_progress() override { return scheduler_.collect_progress(); }
   void stop() override { scheduler_.stop(); }
   void restart() override;
-  [[nodiscard]] WorkerLoad get_load() const override { return scheduler_.get_load(); }
+  [[nodiscard]] WorkerLoad get_load() const override;
 
   [[nodiscard]] Time get_next_event_time() const override;
   bool advance_tasks() override;

@@ -88,6 +88,26 @@ TEST(Study, BriefStallsDoNotAddUpOnADeepTree) {
   EXPECT_GT(measure_narrow_tree(4), 0.42);
 }
 
+TEST(Study, BlockingTasksFinishExactlyUnderFaults) {
+  constexpr std::uint32_t node_count = 16;
+  for (const CallSettings& calls :
+       {CallSettings{.key_count = 100'000},
+        CallSettings{.kind = CallSettings::Kind::accumulators, .key_count = 500}}) {
+    const StudySettings settings{
+        .cluster = {.job = {.max_direct_reporter_count = 2},
+                    .workload = {.phase_task_counts = calls.list_task_counts(20'000),
+                                 .task_duration = 5ms,
+                                 .has_set_up_phases = true},
+                    .calls = calls,
+                    .network = {.minimum_delay = 1ms, .maximum_jitter = 1ms, .message_cpu_time = 250us}},
+        .schedule = parse_schedule("800ms crash 1\n900ms join 2\n1s leave 2 oldest"),
+        .initial_node_count = node_count,
+        .worker_count = 4};
+    std::ostringstream output;
+    EXPECT_EQ(run_study(settings, output).status, RunStatus::finished);
+  }
+}
+
 TEST(Study, RoundsWithARecordKeepAFifthOfTheTimeOf100SlowNodes) {
   constexpr std::uint32_t node_count = 100;
   constexpr int tasks_per_node = 200;
