@@ -58,6 +58,7 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                            .application = &application_,
                                            .view_factory = &cluster.get_views(),
                                            .snapshot_store = spec_.has_shared_directory ? &store_ : nullptr,
+                                           .timeline_observer = spec_.timeline_observer,
                                            .object_gateway = objects_.get_gateway(),
                                            .solution_store = &solution_store_,
                                            .poll_search_construction = spec_.poll_search_construction});

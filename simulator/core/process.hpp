@@ -25,6 +25,7 @@ struct ProcessSpec {
   std::optional<EndpointIndex> endpoint;
   bool has_shared_directory = true;
   std::function<bool()> poll_search_construction;  ///< See NodeDependencies.
+  TimelineObserver* timeline_observer = nullptr;
 };
 
 enum class ProcessState : std::uint8_t { running, paused, crashed, exited };

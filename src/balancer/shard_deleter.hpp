@@ -13,15 +13,16 @@ namespace lifeline::detail {
 /// Finds the retiring shards that are empty for good, and asks the coordinator to delete them (R15).
 ///
 /// One wave must find that no task shard has a payload for the shard, and a later wave that the shard is
-/// empty. Nobody starts a transfer to a retiring shard, so both facts stay true in all later epochs. A wave
-/// waits for no drain, so that one large shard does not delay the deletion of the others.
+/// empty. Nobody starts a transfer to a retiring shard, so both facts stay true in all later epochs, and a
+/// wave outlives views. It waits for no drain, so that one large shard does not delay the deletion of the
+/// others.
 class ShardDeleter {
  public:
   struct Query {
     std::set<ShardId> unreferenced_shards;  ///< An earlier wave has found no payload for them.
   };
   struct Summary {
-    std::uint64_t shard_count = 0;
+    std::set<ShardId> visited_shards;
     std::set<ShardId> referenced_shards;          ///< Only retiring ones.
     std::map<ShardId, ShardTotals> empty_shards;  ///< Only those of the query.
   };
@@ -51,6 +52,7 @@ class ShardDeleter {
   const TaskService& tasks_;
   TreeWave<ShardDeleter> wave_;
   std::set<ShardId> unreferenced_shards_;
+  ViewPointer start_view_;  ///< Of this node's latest wave.
   bool needs_wave_ = true;  ///< The view may have a retiring shard whose deletion is not requested.
   Time next_wave_time_{};
 };

@@ -6,6 +6,10 @@
 // shrinks below the replica count only after a remaining replica has answered. Without it, the leavers pass
 // the last votes or copies to a silent node.
 //
+// R60: After a lease of short epochs, all views but evictions wait for a quarter of a lease, or for the
+// measured duration of two waves if that is longer. Without it, constant churn cancels every wave that needs
+// a single epoch, so no phase ends and no bound is proven.
+//
 // R79: Once all members are leaving, clients wait and a final snapshot stays final, until every shard has a
 // staying replica and the staying voters are a majority. Otherwise the leavers suspend the run, which the
 // coordinator accepts only in such a view. Without it, a late replacement acknowledges updates, and its
@@ -34,6 +38,8 @@
 #include "membership/coordinator.hpp"
 
 #include <fmt/format.h>
+
+#include <bit>
 
 namespace lifeline::detail {
 namespace {
@@ -161,14 +167,18 @@ void Coordinator::on_view() {
                  !differs_only_in_phase(*previous_view, view);
 
   const Time now = context_.get_time();
-  notices_.on_view(view, now);
+  notices_.on_view(view, now, context_.get_settings().lease);
   recovery_timer_.on_view();
-  if (now - std::exchange(last_view_time_, now) >= get_wave_allowance()) {
+  // R60: the estimate of the allowance can be too low, and only the waves' initiators would notice that.
+  const Duration lease = context_.get_settings().lease;
+  const Duration long_epoch_duration = std::max(get_wave_allowance(), lease / 4);
+  if (now - std::exchange(last_view_time_, now) >= long_epoch_duration) {
     churn_start_time_ = now;
   }
   resume_views();
-  if (now - churn_start_time_ >= context_.get_settings().lease) {
-    defer_views();
+  if (now - churn_start_time_ >= lease) {
+    context_.trace_branch("views_deferred_for_waves");
+    deferral_end_time_ = now + long_epoch_duration;
   }
 }
 
@@ -181,6 +191,10 @@ void Coordinator::on_report(Report report) {
     return;
   }
   for (ProcessInfo& process : report.joins) {
+    if (notices_.has_left_since_request(process)) {
+      context_.trace_branch("join_of_leaver_ignored");
+      continue;
+    }
     needs_plan_ |= requests_.joins.emplace(process.nonce, std::move(process)).second;
   }
   const std::size_t leave_count = requests_.leaves.size() + requests_.finishing_leaves.size();
@@ -264,13 +278,21 @@ std::string Coordinator::describe_eviction(NodeId node) const {
   return eviction->is_dead ? "its process has exited" : "it was silent for a lease";
 }
 
+/// The spread of a view, the reports of idle nodes and two waves take three round trips through the tree.
 Duration Coordinator::get_wave_allowance() const {
-  return milliseconds(20) +
-         microseconds(200) * std::min<std::size_t>(context_.get_view().members.size(), 2000);
+  const std::size_t member_count = context_.get_view().members.size();
+  // No round trip to this node itself is measured, so its estimate is the median of the neighbors'.
+  const Duration tree_round_trip =
+      detector_.get_round_trip(context_.get_self()) * std::bit_width(member_count);
+  // An overloaded cluster has long round trips, and its leavers need each view soon.
+  const Duration max_duration =
+      context_.get_settings().lease / (notices_.has_overdue_leave(context_.get_time()) ? 8 : 2);
+  return milliseconds(20) + (microseconds(200) * std::min<std::size_t>(member_count, 2000)) +
+         std::min(3 * tree_round_trip, max_duration);
 }
 
 void Coordinator::defer_views() {
-  deferral_end_time_ = context_.get_time() + get_wave_allowance();
+  deferral_end_time_ = std::max(deferral_end_time_, context_.get_time() + get_wave_allowance());
 }
 
 void Coordinator::request_deletion(ShardId shard, const ShardTotals& totals) {

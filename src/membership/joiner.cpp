@@ -40,7 +40,9 @@ Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, Node
       run_id_(run_id),
       previous_id_(previous_id),
       random_(random_seed),
-      next_request_time_(first_request_time) {}
+      next_request_time_(first_request_time) {
+  request_.process.previous_id = previous_id;
+}
 
 void Joiner::cancel_first_delay() {
   if (request_count_ == 0) {

@@ -2,11 +2,15 @@
 // above 0.1 s, and for at most 1 s. Without it, the notices of one reclaim arrive over some time, and the
 // last node must write the whole job.
 //
+// R61: A join request is ignored once its process has announced the leave of that membership. Without it, a
+// delayed copy of the request admits a process that has exited, which then counts as a crash.
+//
 // R93: A leaver whose notice ends before the final snapshot exits alone if the members with later notices
 // keep the quorum and every shard. Without it, one early notice ends the final snapshot of all others.
 #include "membership/notice_tracker.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "membership/view_dependence.hpp"
 
@@ -24,6 +28,9 @@ constexpr Duration max_retention_period = milliseconds(1000);
 
 /// Copies of this size can fill the links, so that each view takes a second or more.
 constexpr std::uint64_t min_large_copy_bytes = std::uint64_t{4} << 20U;
+
+/// Far longer than a request stays in the queues of members that are not evicted.
+constexpr int former_request_lease_count = 30;
 
 std::uint64_t count_copied_bytes(const View& view) {
   std::uint64_t byte_count = 0;
@@ -43,12 +50,21 @@ std::uint64_t count_bytes_per_member(const View& view) {
 
 }  // namespace
 
-void NoticeTracker::on_view(const View& view, Time now) {
+void NoticeTracker::on_view(const View& view, Time now, Duration lease) {
+  while (!former_requests_.empty() && former_requests_.front().expiry_time < now) {
+    former_requests_.pop_front();
+  }
   std::erase_if(notices_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   for (const Member& member : view.members) {
-    if (member.is_leaving) {
-      notices_.try_emplace(member.id,
-                           Notice{.time = now, .exit_deadline = now + member.process.leave_timeout});
+    const ProcessInfo& process = member.process;
+    const bool is_new_notice =
+        member.is_leaving &&
+        notices_.try_emplace(member.id, Notice{.time = now, .exit_deadline = now + process.leave_timeout})
+            .second;
+    // R152: an evicted replica is admitted as a leaver, so it may not know its id, and may need its request.
+    if (is_new_notice && !(process.has_notice && process.previous_id != NodeId::none)) {
+      former_requests_.push_back(
+          {process.nonce, process.previous_id, now + (former_request_lease_count * lease)});
     }
   }
   has_large_copies_ = count_copied_bytes(view) >= min_large_copy_bytes;
@@ -69,6 +85,12 @@ void NoticeTracker::on_view(const View& view, Time now) {
       view.has_seed_member() ? Duration{} : saved_duration_ + added_bytes * write_time_per_byte;
 }
 
+bool NoticeTracker::has_left_since_request(const ProcessInfo& process) const {
+  return std::ranges::any_of(former_requests_, [&](const FormerRequest& request) {
+    return request.nonce == process.nonce && request.previous_id >= process.previous_id;
+  });
+}
+
 Time NoticeTracker::get_notice_time(NodeId leaver, Time now) const {
   const auto notice = notices_.find(leaver);
   return notice == notices_.end() ? now : notice->second.time;
@@ -86,6 +108,12 @@ Time NoticeTracker::get_retention_end_time(const Member& leaver, Time now) const
     return notice_time;
   }
   return notice_time + std::min({write_time, max_retention_period, leaver.process.leave_timeout / 10});
+}
+
+bool NoticeTracker::has_overdue_leave(Time now) const {
+  return std::ranges::any_of(std::views::values(notices_), [now](const Notice& notice) {
+    return 5 * (now - notice.time) >= notice.exit_deadline - notice.time;
+  });
 }
 
 bool NoticeTracker::has_time_for_new_snapshot(Time now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "membership/view.hpp"
@@ -10,7 +11,7 @@ namespace lifeline::detail {
 /// views. Every member does, because the coordinator changes when it leaves.
 class NoticeTracker {
  public:
-  void on_view(const View& view, Time now);
+  void on_view(const View& view, Time now, Duration lease);
 
   /// R31: returns the time until which `leaver` keeps its replicas and primaries. The notices of one reclaim
   /// arrive over some time, and only the nodes that still hold shards at the last one can share the final
@@ -22,6 +23,9 @@ class NoticeTracker {
   /// that on, also if a silent node must be evicted first, or if large copies delay the views.
   [[nodiscard]] Time get_vote_end_time(const Member& leaver, Time now) const;
 
+  /// Whether some leaver has used a fifth of its notice.
+  [[nodiscard]] bool has_overdue_leave(Time now) const;
+
   /// R32: whether a snapshot that replaces the running one now is expected to be saved before the first
   /// leaver must exit.
   [[nodiscard]] bool has_time_for_new_snapshot(Time now) const;
@@ -29,7 +33,16 @@ class NoticeTracker {
   /// R93: whether the run can go on with the members whose notices end well after that of `leaver`.
   [[nodiscard]] bool can_outlast_leaver(const View& view, const Member& leaver) const;
 
+  /// R61: whether `process`, as a join request describes it, has since been a member and announced its leave.
+  [[nodiscard]] bool has_left_since_request(const ProcessInfo& process) const;
+
  private:
+  struct FormerRequest {
+    ProcessNonce nonce = ProcessNonce::none;
+    NodeId previous_id = NodeId::none;
+    Time expiry_time;
+  };
+
   struct Notice {
     Time time;
     Time exit_deadline;
@@ -39,6 +52,7 @@ class NoticeTracker {
   [[nodiscard]] Time get_notice_time(NodeId leaver, Time now) const;
 
   std::map<NodeId, Notice> notices_;
+  std::deque<FormerRequest> former_requests_;  ///< Those that admitted the recent leavers, oldest first.
   SnapshotId started_snapshot_ = 0;
   SnapshotId saved_snapshot_ = 0;
   bool is_writing_ = false;

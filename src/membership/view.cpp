@@ -155,11 +155,6 @@ std::size_t View::count_task_shards() const {
   return static_cast<std::size_t>(std::ranges::count(shards, ShardKind::tasks, &ShardConfig::kind));
 }
 
-std::size_t View::count_shards_with_tasks() const {
-  return shards.size() -
-         static_cast<std::size_t>(std::ranges::count(shards, ShardKind::objects, &ShardConfig::kind));
-}
-
 bool View::is_straggler(NodeId id) const {
   return std::ranges::count(stragglers, id, &Straggler::id) > 0;
 }

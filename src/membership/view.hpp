@@ -36,8 +36,9 @@ struct ProcessInfo {
   /// What `ulimit -d` and `ulimit -v` leave beside thread stacks. It is a lower bound, so it limits the
   /// placement of replicas, but keeps no snapshot from being loaded.
   std::uint64_t heap_limit_bytes = unlimited_memory_bytes;
-  Duration leave_timeout{};  ///< The time from a notice until the process must have exited.
-  bool has_notice = false;   ///< R152: its notice preceded its join request.
+  Duration leave_timeout{};           ///< The time from a notice until the process must have exited.
+  bool has_notice = false;            ///< R152: its notice preceded its join request.
+  NodeId previous_id = NodeId::none;  ///< Of its latest membership in this run.
 
   friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
 };
@@ -124,6 +125,9 @@ struct ShardConfig {
   [[nodiscard]] bool has_replica(NodeId node) const;
   [[nodiscard]] bool has_evicted_replica(ProcessNonce process) const;
   [[nodiscard]] const Learner* find_learner(NodeId node) const;
+  [[nodiscard]] bool has_holder(NodeId node) const {
+    return has_replica(node) || find_learner(node) != nullptr;
+  }
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
 };
 
@@ -262,8 +266,6 @@ struct View {
   ShardConfig& add_shard(ShardKind kind);
 
   [[nodiscard]] std::size_t count_task_shards() const;
-  /// Counts the task shards and the key partitions.
-  [[nodiscard]] std::size_t count_shards_with_tasks() const;
   [[nodiscard]] bool is_in_running_snapshot(ShardId id) const {
     return recovery.has_running_snapshot() && id < snapshot_origin.next_shard_id;
   }

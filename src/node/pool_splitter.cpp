@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "topology/copy_order.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -47,7 +49,9 @@ void PoolSplitter::on_view() {
       static_cast<std::size_t>(std::ranges::count(view.members, false, &Member::is_leaving));
   std::erase_if(due_shards_, [&](ShardId id) {
     const ShardConfig& shard = view.get_shard(id);
-    return root_counts[shard.kind] << shard.range.depth >= shards_per_member * staying_count ||
+    // R59: a leaver would have to hand over the child too.
+    return has_leaving_replica(view, shard) ||
+           root_counts[shard.kind] << shard.range.depth >= shards_per_member * staying_count ||
            shard.range.depth == HashRange::max_depth || !is_worth_splitting(shard, settings, staying_count);
   });
 }

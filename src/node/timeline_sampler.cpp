@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "wire/hash.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -23,6 +25,10 @@ std::optional<double> parse_chart_value(std::string_view json_text) {
   return is_number ? std::optional(value) : std::nullopt;
 }
 
+std::uint64_t hash_shard_id(ShardId id) {
+  return hash_pair(to_number(id), 1);
+}
+
 }  // namespace
 
 TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
@@ -40,7 +46,7 @@ void TimelineSampler::on_view(const TreePosition& position) {
   if (observer_ != nullptr) {
     observer_->set_job(context_.get_job());
   }
-  wave_.on_view(position);
+  wave_.on_view(position, 0);
   const View& view = context_.get_view();
   const Member* holder = view.find_directory_holder();
   is_initiator_ = (holder != nullptr ? *holder : view.members.front()).id == context_.get_self();
@@ -60,12 +66,23 @@ void TimelineSampler::poll() {
     bound_tracker_.set_stored_result(observer_->get_stored_result());
   }
   if (is_initiator_ && observer_ != nullptr && !wave_.is_running() && context_.is_due(next_wave_time_)) {
-    wave_.start_wave({.previous_sample = last_sample_});
+    start_wave();
   }
   wave_.poll();
 }
 
-std::optional<ClusterTotals> TimelineSampler::summarize_node(const Query& query) {
+void TimelineSampler::start_wave() {
+  const View& view = context_.get_view();
+  deleted_statistics_ = view.deleted_totals.statistics;
+  expected_shard_hash_ = 0;
+  for (const ShardConfig& shard : view.shards) {
+    expected_shard_hash_ +=
+        shard.kind == ShardKind::tasks && !shard.replicas.empty() ? hash_shard_id(shard.id) : 0;
+  }
+  wave_.start_wave({.previous_sample = last_sample_, .next_shard_id = view.next_shard_id});
+}
+
+std::optional<TimelineSampler::Summary> TimelineSampler::summarize_node(const Query& query) {
   if (observer_ != nullptr && query.previous_sample &&
       (!last_sample_ || last_sample_->unix_time_ns != query.previous_sample->unix_time_ns)) {
     last_sample_ = query.previous_sample;
@@ -75,32 +92,42 @@ std::optional<ClusterTotals> TimelineSampler::summarize_node(const Query& query)
       .busy_worker_count = workers_.get_load().busy_worker_count,
       .unpublished_worker_ns = tasks_.get_unpublished_worker_ns(),
       .oldest_task_age_ns = static_cast<std::uint64_t>(workers_.get_oldest_task_age().count())};
+  std::uint64_t shard_hash = 0;
   for (const auto& [shard, statistics] : tasks_.get_committed_statistics()) {
-    totals.work.merge(statistics);
+    if (shard < query.next_shard_id) {
+      totals.work.merge(statistics);
+      shard_hash += hash_shard_id(shard);
+    }
   }
-  return totals;
+  return Summary{.totals = totals, .shard_hash = shard_hash};
 }
 
-ClusterTotals TimelineSampler::combine_summaries(const std::vector<Summary>& summaries) {
+TimelineSampler::Summary TimelineSampler::combine_summaries(const std::vector<Summary>& summaries) {
   ClusterTotals totals;
-  for (const ClusterTotals& summary : summaries) {
+  std::uint64_t total_hash = 0;
+  for (const auto& [summary, shard_hash] : summaries) {
+    total_hash += shard_hash;
     totals.busy_worker_count += summary.busy_worker_count;
     totals.work.merge(summary.work);
     totals.unpublished_worker_ns += summary.unpublished_worker_ns;
     totals.oldest_task_age_ns = std::max(totals.oldest_task_age_ns, summary.oldest_task_age_ns);
   }
-  return totals;
+  return {.totals = totals, .shard_hash = total_hash};
 }
 
 void TimelineSampler::on_wave_complete(const Query& /*query*/, const Summary& summary) {
+  if (!is_initiator_ || summary.shard_hash != expected_shard_hash_) {
+    context_.trace_branch("timeline_wave_discarded");
+    return context_.wake_at(context_.get_time());
+  }
   const View& view = context_.get_view();
   TimelineSample sample{.unix_time_ns = observer_->get_unix_time_ns(),
                         .run_number = context_.get_job().run_number,
                         .node_count = static_cast<std::uint32_t>(view.members.size()),
                         .join_count = to_number(view.last_node_id),
                         .crash_count = view.crash_count,
-                        .totals = summary};
-  sample.totals.work.merge(view.deleted_totals.statistics);
+                        .totals = summary.totals};
+  sample.totals.work.merge(deleted_statistics_);
   for (const Member& member : view.members) {
     sample.worker_count += member.process.worker_count;
   }

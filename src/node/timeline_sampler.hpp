@@ -31,12 +31,17 @@ class TimelineObserver {
 
 /// Samples the run with waves over the aggregation tree, which cost each node O(log N) messages. One node
 /// starts them: after each change of the membership, and on a timer that slows down as the run gets older.
+/// A wave outlives views, and is repeated only if it has missed a task shard or counted one twice.
 class TimelineSampler {
  public:
   struct Query {
     std::optional<TimelineSample> previous_sample;
+    ShardId next_shard_id = root_shard;  ///< Of the view in which the wave starts.
   };
-  using Summary = ClusterTotals;
+  struct Summary {
+    ClusterTotals totals;
+    std::uint64_t shard_hash = 0;  ///< The sum over the counted task shards below `next_shard_id`.
+  };
   static constexpr MessageType request_type = MessageType::timeline_request;
   static constexpr MessageType reply_type = MessageType::timeline_reply;
 
@@ -54,6 +59,8 @@ class TimelineSampler {
   void on_wave_complete(const Query& query, const Summary& summary);
 
  private:
+  void start_wave();
+
   MemberContext& context_;
   const TaskService& tasks_;
   const Workers& workers_;
@@ -62,6 +69,9 @@ class TimelineSampler {
   std::uint64_t observed_sequence_ = 0;
   TimelineObserver* observer_;
   TreeWave<TimelineSampler> wave_;
+  // Of the view in which this node's latest wave has started.
+  std::uint64_t expected_shard_hash_ = 0;
+  WorkStatistics deleted_statistics_;
   bool is_initiator_ = false;
   std::optional<TimelineSample> last_sample_;
   Time start_time_;

@@ -53,6 +53,7 @@ void ShardSaver::on_view() {
     write_.reset();
     syncing_shards_.clear();
     receipts_.clear();
+    receipt_indices_.clear();
     primary_histories_.clear();
   }
   receipt_send_time_ = {};
@@ -242,8 +243,24 @@ void ShardSaver::on_receipt(const Sender& sender, const CaptureReceipt& receipt)
                         Urgency::immediate);
 }
 
-std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() const {
-  if (!std::ranges::all_of(primaries_, [this](const Primary* primary) { return is_saved(*primary); })) {
+// A wave outlives terms. If the next primary lacked a receipt that the wave has collected, it would write the
+// shard again, and a later snapshot would reuse extents that the manifest does not name (R215).
+bool ShardSaver::poll_receipt_commit(Primary& primary) {
+  if (!primary.is_serving() || !is_saved(primary)) {
+    return false;
+  }
+  const ShardConfig& config = primary.get_config();
+  const auto [entry, is_new] =
+      receipt_indices_.try_emplace({config.id, config.term}, primary.get_replica().get_last_index());
+  if (is_new) {
+    primary.release_entries();
+  }
+  return primary.get_replica().get_commit_index() >= entry->second;
+}
+
+std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() {
+  if (std::ranges::count_if(primaries_, [this](Primary* primary) { return !poll_receipt_commit(*primary); }) >
+      0) {
     return std::nullopt;
   }
   std::vector<SavedShard> shards;

@@ -32,8 +32,8 @@ class ShardSaver {
   void on_view();
   void poll();
 
-  /// Returns nothing while a shard of which this node is primary is not stored.
-  [[nodiscard]] std::optional<std::vector<SavedShard>> list_shards_if_saved() const;
+  /// Returns nothing while a shard of which this node is primary has no committed receipt.
+  [[nodiscard]] std::optional<std::vector<SavedShard>> list_shards_if_saved();
 
  private:
   struct Write {
@@ -52,6 +52,7 @@ class ShardSaver {
   void append_capture(Primary& primary);
   [[nodiscard]] bool is_saved(const Primary& primary) const;
   [[nodiscard]] bool is_obsolete(ShardId shard, LogIndex index) const;
+  bool poll_receipt_commit(Primary& primary);
   bool begin_primary_write(const Primary& primary);
   void begin_backup_write();
   bool begin_write(ShardId shard, const HeldCapture& held);
@@ -70,8 +71,9 @@ class ShardSaver {
   std::vector<ShardId> backup_shards_;  ///< Those that this node may write as a backup.
   std::optional<Write> write_;
   PollBudget budget_;
-  std::map<ShardId, LogIndex> syncing_shards_;  ///< Each with the index of its capture.
-  std::map<ShardId, CaptureReceipt> receipts_;  ///< Repeated until they are obsolete.
+  std::map<ShardId, LogIndex> syncing_shards_;                    ///< Each with the index of its capture.
+  std::map<ShardId, CaptureReceipt> receipts_;                    ///< Repeated until they are obsolete.
+  std::map<std::pair<ShardId, Term>, LogIndex> receipt_indices_;  ///< The receipt is at or before each.
   Time receipt_send_time_{};
   bool needs_sync_ = false;
 };

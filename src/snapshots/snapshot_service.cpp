@@ -44,7 +44,11 @@ void SnapshotService::on_view(const TreePosition& position) {
   const JobSettings& settings = context_.get_settings();
   const Time now = context_.get_time();
   saver_.on_view();
-  wave_.on_view(position);
+  // A receipt stays valid in later views, so the waves that collect them do too.
+  wave_.on_view(position, recovery.has_running_snapshot() ? view.snapshot_origin.epoch : view.epoch);
+  if (recovery.get_running_snapshot() != last_recovery_.get_running_snapshot()) {
+    saved_shards_.clear();
+  }
   can_save_ = view.find_snapshot_blocker() == nullptr;
   if (recovery.saved_snapshot > last_recovery_.saved_snapshot) {
     saved_start_time_ = start_time_;
@@ -228,11 +232,21 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
   }
   const View& view = context_.get_view();
   const SnapshotOrigin& origin = view.snapshot_origin;
-  if (shards.size() != origin.shard_count) {
-    settle_snapshot(query.snapshot, "a shard has no reachable replica");
-    return;
+  for (SavedShard& shard : shards) {
+    saved_shards_.insert_or_assign(shard.id, std::move(shard));
   }
-  std::ranges::sort(shards, {}, &SavedShard::id);
+  if (saved_shards_.size() != origin.shard_count) {
+    if (std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+          return shard.replicas.empty() && view.is_in_running_snapshot(shard.id) &&
+                 !saved_shards_.contains(shard.id);
+        })) {
+      return settle_snapshot(query.snapshot, "a shard has no reachable replica");
+    }
+    // A shard or a member has moved past the wave, so the next poll starts another.
+    context_.trace_branch("snapshot_wave_repeated");
+    return context_.wake_at(context_.get_time());
+  }
+  const auto saved_shards = std::views::values(saved_shards_);
   manifest_snapshot_ = query.snapshot;
   storage_.write_manifest(
       {.run_id = view.run_id,
@@ -241,7 +255,7 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
        .next_shard_id = origin.next_shard_id,
        .deleted_totals = origin.deleted_totals,
        .starting_shard = origin.starting_shard,
-       .shards = std::move(shards),
+       .shards = {saved_shards.begin(), saved_shards.end()},
        .search_fingerprint = {context_.get_job().search_fingerprint, context_.get_job().fingerprints.program},
        .member_memory = origin.member_memory});
 }

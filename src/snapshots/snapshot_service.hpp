@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "membership/coordinator.hpp"
@@ -77,6 +78,8 @@ class SnapshotService {
   InputCheckStarter start_input_check_;
   ShardSaver saver_;
   TreeWave<SnapshotService> wave_;
+  std::map<ShardId, SavedShard>
+      saved_shards_;  ///< What this node's waves have found of the running snapshot.
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.

@@ -6,6 +6,10 @@
 // ends of every copy of a leaver's shard with one staying replica. Views overtake the pieces of large copies,
 // and then go directly to all of up to 32 members. Without it, the job's own traffic makes a priority copy
 // miss the notice.
+//
+// R59: A shard completes one move before it starts the next. While it has a learner or a leaving replica, it
+// keeps a staying owner and a staying primary, and sheds no replica. It is not split while a replica leaves.
+// Without it, moves for balance restart the copies that leavers wait for.
 #include "topology/copy_order.hpp"
 
 #include <fmt/format.h>
@@ -125,6 +129,14 @@ class CopyScheduler {
 std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
   return static_cast<std::size_t>(
       std::ranges::count_if(shard.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
+}
+
+bool has_leaving_replica(const View& view, const ShardConfig& shard) {
+  return count_staying_replicas(view, shard) < shard.replicas.size();
+}
+
+bool is_moving(const View& view, const ShardConfig& shard) {
+  return !shard.learners.empty() || has_leaving_replica(view, shard);
 }
 
 bool can_remove_node(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive) {

@@ -20,6 +20,11 @@ std::set<NodeId> find_priority_copy_nodes(const View& view);
 
 std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
 
+bool has_leaving_replica(const View& view, const ShardConfig& shard);
+
+/// R59: whether `shard` has a learner or a leaving replica, so that no move for balance may start.
+bool is_moving(const View& view, const ShardConfig& shard);
+
 /// Whether the exit of `leaver` only lowers redundancy: it has no vote and no primary, and each of its shards
 /// has a staying replica that satisfies `is_alive`. That is called for the replicas of every shard, also if
 /// the result is false.

@@ -27,10 +27,6 @@ bool contains(const Selection& selection, const Candidate* candidate) {
   return std::ranges::find(selection, candidate) != selection.end();
 }
 
-bool is_holder(const ShardConfig& shard, NodeId node) {
-  return shard.has_replica(node) || shard.find_learner(node) != nullptr;
-}
-
 /// Chooses the target set of every shard, and counts the replicas and their bytes per member.
 class TargetSelector {
  public:
@@ -89,13 +85,15 @@ class TargetSelector {
 
   /// Replaces one member other than the owner that has too many replicas or bytes, if a better one fits.
   void shed_load(const ShardConfig& shard, Selection& target) {
+    if (is_moving(view_, shard)) {
+      return;
+    }
     for (const Candidate* holder : target) {
       const MemoryUsage& usage = get_usage(holder);
       const bool has_too_many = is_overloaded(shard, holder);
       const bool is_too_full =
           usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
-      if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty() ||
-          holder->id == shard.get_primary()) {
+      if (!(has_too_many || is_too_full) || holder->id == shard.owner || holder->id == shard.get_primary()) {
         continue;
       }
       Selection others = target;
@@ -105,9 +103,9 @@ class TargetSelector {
         continue;
       }
       const double pressure = get_usage(replacement).get_pressure(shard.memory_bytes);
-      const auto is_moving = [this](NodeId id) { return moving_nodes_.contains(id); };
+      const auto has_move = [this](NodeId id) { return moving_nodes_.contains(id); };
       const bool may_move =
-          pressure == 0 || !(is_moving(replacement->id) || std::ranges::any_of(shard.replicas, is_moving));
+          pressure == 0 || !(has_move(replacement->id) || std::ranges::any_of(shard.replicas, has_move));
       if ((has_too_many && pressure == 0 && is_improvement(shard, holder, replacement)) ||
           (is_too_full && may_move && pressure + min_pressure_gain <= usage.get_pressure())) {
         mark_moving(shard);
@@ -300,7 +298,7 @@ class TargetSelector {
   [[nodiscard]] bool can_hold(const ShardConfig& shard, const Candidate& candidate) const {
     return !shard.has_evicted_replica(candidate.member->process.nonce) &&
            (candidate.id == shard.owner ||
-            get_usage(&candidate).has_capacity(shard.memory_bytes, is_holder(shard, candidate.id)));
+            get_usage(&candidate).has_capacity(shard.memory_bytes, shard.has_holder(candidate.id)));
   }
 
   [[nodiscard]] const Candidate* find_preferred(const ShardConfig& shard, const std::vector<NodeId>& nodes,
@@ -342,7 +340,7 @@ class TargetSelector {
 
   [[nodiscard]] const Candidate* find_holder_first(const ShardConfig& shard, const auto& is_eligible) const {
     const Candidate* holder = find_least_loaded(shard, [&](const Candidate& candidate) {
-      return is_holder(shard, candidate.id) && is_eligible(candidate);
+      return shard.has_holder(candidate.id) && is_eligible(candidate);
     });
     return holder != nullptr ? holder : find_least_loaded(shard, is_eligible);
   }
@@ -372,7 +370,7 @@ class TargetSelector {
     // All replicas are leaving, so the shard must go somewhere.
     const Candidate& best =
         *std::ranges::min_element(domains_.get_candidates(), {}, [&](const Candidate& other) {
-          return std::pair(!is_holder(shard, other.id), get_usage(&other).get_pressure(shard.memory_bytes));
+          return std::pair(!shard.has_holder(other.id), get_usage(&other).get_pressure(shard.memory_bytes));
         });
     return shard.has_evicted_replica(best.member->process.nonce) ? nullptr : &best;
   }
@@ -420,18 +418,31 @@ void list_surplus_backups_first(ShardConfig& shard, const Selection& target, con
   }
 }
 
-/// Drops the surplus replicas once no learner remains, and picks the primary.
+/// Drops the leavers once as many replicas stay as `target` has members, and the other surplus replicas once
+/// no learner remains.
+void drop_surplus_replicas(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
+                           const std::set<NodeId>& retained_leavers) {
+  const auto is_staying = [&](NodeId id) { return domains.find_candidate(id) != nullptr; };
+  const bool needs_leavers = std::ranges::count_if(shard.replicas, is_staying) < std::ssize(target);
+  // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
+  std::erase_if(shard.replicas, [&](NodeId id) {
+    return id != shard.owner && !retained_leavers.contains(id) &&
+           !contains(target, domains.find_candidate(id)) &&
+           (shard.learners.empty() || (!needs_leavers && !is_staying(id)));
+  });
+}
+
+/// Drops the surplus replicas, and picks the primary.
 void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
-                     const std::set<NodeId>& retained_leavers) {
+                     const std::set<NodeId>& retained_leavers, Epoch epoch) {
   // R125: a leaver that inherited the role would delay the shard's retirement by its own retention period.
-  const bool keeps_primary = retained_leavers.contains(shard.get_primary());
-  if (shard.learners.empty()) {
-    // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
-    std::erase_if(shard.replicas, [&](NodeId id) {
-      return id != shard.owner && !retained_leavers.contains(id) &&
-             !contains(target, domains.find_candidate(id));
-    });
-  }
+  // R59: a new primary restarts the running copies.
+  const bool keeps_primary =
+      retained_leavers.contains(shard.get_primary()) ||
+      (shard.kind != ShardKind::tasks && domains.find_candidate(shard.get_primary()) != nullptr &&
+       std::ranges::any_of(shard.learners,
+                           [epoch](const Learner& learner) { return learner.since < epoch; }));
+  drop_surplus_replicas(shard, target, domains, retained_leavers);
   if (keeps_primary) {
     return;
   }
@@ -543,7 +554,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       add_learners(shard, target, view.epoch);
       release_evicted_replicas(shard, keeps_replicas);
       if (!keeps_replicas) {
-        hand_over_shard(shard, target, domains, requests.retained_leavers);
+        hand_over_shard(shard, target, domains, requests.retained_leavers, view.epoch);
         if (replaces_awaited_replicas(shard)) {
           demote_awaited_primary(shard, requests.awaited_nodes);
         }

@@ -8,10 +8,10 @@ namespace lifeline::detail {
 
 /// Moves every available shard of `view` one step toward its target set: `replica_count` staying members that
 /// include the owner, in distinct failure domains. A set keeps its members unless one leaves, shares a domain
-/// needlessly or holds far more replicas than the mean. Missing members become learners, and surplus replicas
-/// are dropped once no learner remains. A task shard also replaces `requests.silent_nodes`, because a victim
-/// commits each transfer on all of its replicas. Large shards get their learners in the order of
-/// order_copies().
+/// needlessly or holds far more replicas than the mean. Missing members become learners. Leavers are dropped
+/// once enough replicas stay, and other surplus replicas once no learner remains. A task shard also replaces
+/// `requests.silent_nodes`, because a victim commits each transfer on all of its replicas. Large shards get
+/// their learners in the order of order_copies().
 ///
 /// While View::is_saving_leave_snapshot(), no replica is dropped and no primary changes. The same holds for
 /// the replicas and primaries of `requests.retained_leavers`, except that another leaver may take over a

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -13,7 +14,10 @@ namespace lifeline::detail {
 
 /// Sends a query down the tree and sums the members' answers on the way back. A member answers when its
 /// children have answered and its own condition holds, so a wave waits without polling. A new epoch cancels
-/// every wave.
+/// every wave, unless on_view() is told to keep it.
+///
+/// A member asks the children that it has when the request arrives. So a wave that outlives a change of the
+/// tree still ends, and has no member's answer twice, but may lack some. Its policy must detect that.
 ///
 /// `Policy` declares the types `Query` and `Summary`, the constants `request_type` and `reply_type`, and:
 /// - `std::optional<Summary> summarize_node(const Query&)`, which returns nothing while the member is not
@@ -34,6 +38,8 @@ class TreeWave {
     static constexpr Lane lane = Lane::control;
     NodeId initiator = NodeId::none;
     std::uint64_t number = 0;
+    Epoch start_epoch = 0;
+    bool is_for_root = false;
     Query query;
   };
 
@@ -52,16 +58,32 @@ class TreeWave {
     messenger.register_handler(this, &TreeWave::on_reply);
   }
 
-  void on_view(const TreePosition& position) {
+  void on_view(const TreePosition& position) { on_view(position, context_.get_view().epoch); }
+
+  /// Keeps the waves that have started in `first_valid_epoch` or later. That must depend only on the view.
+  void on_view(const TreePosition& position, Epoch first_valid_epoch) {
     position_ = position;
-    own_request_.reset();
-    waves_.clear();
+    first_valid_epoch_ = first_valid_epoch;
+    const auto has_departed = [this](NodeId id) { return context_.get_view().find_member(id) == nullptr; };
+    if (own_request_ && (own_request_->start_epoch < first_valid_epoch || has_departed(own_root_))) {
+      own_request_.reset();
+    }
+    std::erase_if(waves_, [&](const auto& entry) {
+      return entry.second.request.start_epoch < first_valid_epoch || has_departed(entry.first);
+    });
+    for (Wave& wave : std::views::values(waves_)) {
+      std::erase_if(wave.pending_children, has_departed);
+    }
   }
 
   /// Replaces the wave that this node started before.
   void start_wave(Query query) {
-    own_request_ =
-        Request{.initiator = context_.get_self(), .number = ++last_number_, .query = std::move(query)};
+    own_request_ = Request{.initiator = context_.get_self(),
+                           .number = ++last_number_,
+                           .start_epoch = context_.get_view().epoch,
+                           .is_for_root = true,
+                           .query = std::move(query)};
+    own_root_ = get_tree_root(context_.get_view());
     own_retry_ = {};
     context_.wake_at(context_.get_time());
   }
@@ -70,7 +92,7 @@ class TreeWave {
 
   void poll() {
     if (own_request_ && own_retry_.take_due_attempt(context_)) {
-      messenger_.send(get_tree_root(context_.get_view()), *own_request_);
+      messenger_.send(own_root_, *own_request_);
     }
     for (auto& [initiator, wave] : waves_) {
       if (!wave.reply) {
@@ -99,7 +121,9 @@ class TreeWave {
   };
 
   struct Wave {
-    Request request;
+    Request request;  ///< For the children.
+    NodeId requester = NodeId::none;
+    bool is_root = false;
     std::set<NodeId> pending_children;
     std::vector<Summary> summaries;
     PendingValue<Summary> combination;
@@ -109,13 +133,17 @@ class TreeWave {
   };
 
   void on_request(const Sender& sender, const Request& request) {
-    if (sender.epoch != context_.get_view().epoch) {
+    if (request.start_epoch < first_valid_epoch_) {
       context_.trace_branch("outdated_wave_ignored");
       return;
     }
     Wave& wave = waves_[request.initiator];
     if (request.number > wave.request.number) {
-      wave = {.request = request, .pending_children = {position_.children.begin(), position_.children.end()}};
+      wave = {.request = request,
+              .requester = sender.id,
+              .is_root = request.is_for_root,
+              .pending_children = {position_.children.begin(), position_.children.end()}};
+      wave.request.is_for_root = false;
       if constexpr (requires { request.query.asks_only_root; }) {
         if (request.query.asks_only_root) {
           wave.pending_children.clear();
@@ -124,13 +152,18 @@ class TreeWave {
       if constexpr (requires { policy_.on_wave_request(request.query); }) {
         policy_.on_wave_request(request.query);
       }
+    } else if (request.number == wave.request.number &&
+               (sender.id != wave.requester || request.is_for_root != wave.is_root)) {
+      context_.trace_branch("wave_has_second_parent");
+      messenger_.send(sender.id,
+                      Reply{.initiator = request.initiator, .number = request.number, .summary = {}});
     } else if (request.number == wave.request.number && wave.reply) {
-      send_reply(*wave.reply, wave.reply_time);
+      send_reply(wave);
     }
   }
 
   void on_reply(const Sender& sender, Reply reply) {
-    if (sender.epoch != context_.get_view().epoch) {
+    if (sender.epoch < first_valid_epoch_) {
       context_.trace_branch("outdated_wave_ignored");
     } else if (reply.is_from_root) {
       complete_wave(std::move(reply));
@@ -167,19 +200,18 @@ class TreeWave {
     if (std::optional<Summary> summary = context_.retry_unless_ready(wave.combination())) {
       wave.reply = Reply{.initiator = wave.request.initiator,
                          .number = wave.request.number,
-                         .is_from_root = position_.parent == NodeId::none,
+                         .is_from_root = wave.is_root,
                          .summary = std::move(*summary)};
-      send_reply(*wave.reply, wave.reply_time);
+      send_reply(wave);
     }
   }
 
-  void send_reply(const Reply& reply, Time& send_time) {
-    if (reply.is_from_root && reply.initiator == context_.get_self()) {
-      complete_wave(reply);  // A message would copy the job's whole result twice.
+  void send_reply(Wave& wave) {
+    if (wave.is_root && wave.requester == context_.get_self()) {
+      complete_wave(*wave.reply);  // A message would copy the job's whole result twice.
       context_.wake_at(context_.get_time());
     } else {
-      messenger_.send_unless_in_transit(reply.is_from_root ? reply.initiator : position_.parent, reply,
-                                        send_time);
+      messenger_.send_unless_in_transit(wave.requester, *wave.reply, wave.reply_time);
     }
   }
 
@@ -196,7 +228,9 @@ class TreeWave {
   Messenger& messenger_;
   Policy& policy_;
   TreePosition position_;
+  Epoch first_valid_epoch_ = 0;
   std::optional<Request> own_request_;
+  NodeId own_root_ = NodeId::none;  ///< The recipient of `own_request_`.
   RetryTimer own_retry_;
   std::uint64_t last_number_ = 0;
   std::map<NodeId, Wave> waves_;  ///< By initiator, since two voters can coordinate for a moment.

@@ -193,6 +193,41 @@ TEST_F(PoolPlacement, FirstUsageReportsMoveAShardAtMost16Times) {
   expect_known_issue(max_move_count > 16, "a shard moves over 16 times");
 }
 
+TEST_F(PoolPlacement, R59MovesForBalanceDelayNoLeaver) {
+  set_usages([](int /*index*/) { return ShardUsage{mebibyte / 2}; });
+  resize_cluster(32);
+  for (int step = 0; step < 200; ++step) {
+    const View previous = cluster_.get_view();
+    if (step % 4 == 0) {
+      cluster_.join_nodes(4);
+    } else if (step % 4 == 1) {
+      ViewRequests requests;
+      while (requests.leaves.size() < 4) {
+        requests.leaves.insert(previous.slots[random_() % previous.slots.size()]);
+      }
+      cluster_.apply_requests(requests);
+      continue;
+    } else {
+      cluster_.complete_moves([&] { return random_() % 2 == 0; });
+    }
+    const View& view = cluster_.get_view();
+    for (const ShardConfig& shard : get_pool()) {
+      const ShardConfig& previous_shard = previous.get_shard(shard.id);
+      ASSERT_FALSE(count_staying_replicas(view, shard) >= 3 &&
+                   count_staying_replicas(view, shard) < shard.replicas.size())
+          << "a leaver stays beside three staying replicas in step " << step;
+      for (const Learner& learner : previous_shard.learners) {
+        const Learner* successor = shard.find_learner(learner.node);
+        const bool has_staying_primary = count_staying_replicas(previous, previous_shard) > 0;
+        ASSERT_TRUE(shard.has_replica(learner.node) ||
+                    (successor != nullptr && *successor == learner &&
+                     (shard.term == previous_shard.term || !has_staying_primary)))
+            << "a copy restarts in step " << step;
+      }
+    }
+  }
+}
+
 TEST_F(PoolPlacement, OneJoinerMovesFewReplicas) {
   set_usages([](int /*index*/) { return ShardUsage{100 * mebibyte}; });
   resize_cluster(100);
