@@ -23,6 +23,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replication: adopt the longest log, and never undo an entry](replication-log.md)
 - [Placement of replicas](placement.md)
 - [The order of copies in a handover](handover-order.md)
+- [Shares of the pools by speed](pool-shares.md)
+- [Waves under constant churn](waves-and-views.md)
 - [Task shards retire](shard-retirement.md)
 - [Letting a pool grow, and placing it evenly](shard-splits.md)
 - [Copies of object shards as pages](page-copies.md)

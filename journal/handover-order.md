@@ -53,3 +53,25 @@ echoes and windows do not shrink with the scenario, so at 50 MB/s that delay sho
 ## The early exit needs a large copy
 
 `test_missed_leave_deadline_is_a_crash` failed: a leaver whose backups were paused exited with code 0, because silent replicas counted as staying. The early exit now applies only while a large copy of one of its shards is in progress.
+
+## Many small shards on one node
+
+A table search began on one node with 0.5 CPUs, 24 nodes with 0.17 CPUs each joined, and the first got its notice 3 s later. Its 64 shards had about 250 KB each, so the planner did not order their copies.
+Each row is one run on a loaded host, with the [packet budget](packet-budget.md).
+
+| Change | Result |
+|---|---|
+| Requests yield at the sender of any copy of a shard with fewer than two staying replicas. A copy starts only if its link has capacity. | A shard was lost. The first pieces are small, so all 130 copies started, and queued 26 MB. None ended within 10 s. |
+| The founder's 64 shards share the throttle's 0.4 MB/s, and the planner orders the small shards of a primary with 4 MiB | A shard was lost. A view shows no size below 256 KiB, so the order came 5 s late. |
+| Instead of the planner, the sender starts about eight copies at a time, first copies first. A poll skips the requests for a congested shard. | Every shard had a second replica 1.4 s after the joins, and none was lost in two runs. The founder still needed its whole notice: a new primary that could not serve yet spent 77% of its CPU time on its waiting requests. |
+| A poll also skips the requests for a shard that does not serve (chosen) | Not measured apart. |
+
+Requests earn an eighth of the copied bytes, so the copy of a large shard slows the job's updates but does not stop them. That avoids the loss that [a full pause](flow-control.md#leavers) had.
+
+## One move at a time
+
+`hand_over_shard` dropped a leaver only from a shard without a learner, and moves for balance kept adding learners. Now a leaver goes once enough replicas stay, and a shard that has a learner or a leaver keeps its owner (R59).
+On 32 nodes with 0.04 CPUs each and the earlier flow control, that alone took the late leavers from 35 and 32 of 56 to 16. The rest waited for copies.
+
+An owner that keeps a moving shard above its share gives it up later, which displaces others. Beside members without memory, where all others exceed their shares, one primary then changed 17 times (**simulated**, seed 296).
+A shard now stays with its owner if no member has room in its share and the best is not much less loaded. The coordinator also applies new sizes only four times per lease, unless the plan places shards anyway.

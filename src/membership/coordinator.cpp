@@ -132,6 +132,10 @@ void Coordinator::on_view() {
     const Member* member = view.find_member(id);
     return member == nullptr || member->is_leaving;
   });
+  std::erase_if(requests_.pool_shares, [&](const auto& entry) {
+    const Member* member = view.find_member(entry.first);
+    return member == nullptr || member->pool_share == entry.second;
+  });
   std::erase_if(requests_.object_homes, [&](NodeId id) { return view.find_member(id) == nullptr; });
   std::erase_if(requests_.promotions, [&](const Promotion& promotion) {
     const ShardConfig* shard = view.find_shard(promotion.shard);
@@ -169,9 +173,14 @@ void Coordinator::on_view() {
   const Time now = context_.get_time();
   notices_.on_view(view, now, context_.get_settings().lease);
   recovery_timer_.on_view();
-  // R60: the estimate of the allowance can be too low, and only the waves' initiators would notice that.
+  // R60: the spread of a view, the reports of idle nodes and two waves take three round trips through the
+  // tree. No round trip to this node itself is measured, so its estimate is the median of the neighbors'.
   const Duration lease = context_.get_settings().lease;
-  const Duration long_epoch_duration = std::max(get_wave_allowance(), lease / 4);
+  const Duration tree_round_trip =
+      detector_.get_round_trip(context_.get_self()) * std::bit_width(view.members.size());
+  // An overloaded cluster has long round trips, and its leavers need each view soon.
+  const Duration long_epoch_duration = std::clamp(get_wave_allowance() + (3 * tree_round_trip), lease / 4,
+                                                  lease / (notices_.has_overdue_leave(now) ? 4 : 2));
   if (now - std::exchange(last_view_time_, now) >= long_epoch_duration) {
     churn_start_time_ = now;
   }
@@ -278,17 +287,9 @@ std::string Coordinator::describe_eviction(NodeId node) const {
   return eviction->is_dead ? "its process has exited" : "it was silent for a lease";
 }
 
-/// The spread of a view, the reports of idle nodes and two waves take three round trips through the tree.
 Duration Coordinator::get_wave_allowance() const {
-  const std::size_t member_count = context_.get_view().members.size();
-  // No round trip to this node itself is measured, so its estimate is the median of the neighbors'.
-  const Duration tree_round_trip =
-      detector_.get_round_trip(context_.get_self()) * std::bit_width(member_count);
-  // An overloaded cluster has long round trips, and its leavers need each view soon.
-  const Duration max_duration =
-      context_.get_settings().lease / (notices_.has_overdue_leave(context_.get_time()) ? 8 : 2);
-  return milliseconds(20) + (microseconds(200) * std::min<std::size_t>(member_count, 2000)) +
-         std::min(3 * tree_round_trip, max_duration);
+  return milliseconds(20) +
+         microseconds(200) * std::min<std::size_t>(context_.get_view().members.size(), 2000);
 }
 
 void Coordinator::defer_views() {
@@ -297,6 +298,12 @@ void Coordinator::defer_views() {
 
 void Coordinator::request_deletion(ShardId shard, const ShardTotals& totals) {
   requests_.deletions.emplace(shard, totals);
+  needs_plan_ = true;
+  context_.wake_at(context_.get_time());
+}
+
+void Coordinator::request_pool_share(NodeId node, std::uint32_t share) {
+  requests_.pool_shares[node] = share;
   needs_plan_ = true;
   context_.wake_at(context_.get_time());
 }
@@ -364,6 +371,14 @@ bool Coordinator::are_usages_due() {
          context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
 }
 
+/// Each new size can move replicas, whose promotions cause the next view. So the sizes are applied in
+/// batches, and otherwise only to plans that place shards anyway.
+bool Coordinator::may_apply_usages() const {
+  return context_.get_time() >= next_usage_time_ || !requests_.joins.empty() || !requests_.leaves.empty() ||
+         !requests_.finishing_leaves.empty() || !requests_.evictions.empty() ||
+         !requests_.sealed_shards.empty();
+}
+
 /// Passes the joins on, because only the joiners themselves would repeat them.
 void Coordinator::step_down() {
   if (!std::exchange(was_active_, false)) {
@@ -377,6 +392,7 @@ void Coordinator::step_down() {
   if (!report.joins.empty()) {
     messenger_.send(detector_.get_coordinator(), report);
   }
+  requests_.pool_shares.clear();
   voter_candidates_.clear();
   nomination_times_.clear();
   discard_replica_probes();
@@ -636,8 +652,8 @@ std::vector<NodeId> Coordinator::select_voters() {
 void Coordinator::propose_next_view() {
   const View& view = context_.get_view();
   ViewDelta delta{.epoch = view.epoch + 1, .voters = view.voters, .outcome = outcome_};
-  has_proposed_plan_ =
-      !next_phase_ || needs_plan_ || !requests_.evictions.empty() || !requests_.shard_usages.empty();
+  has_proposed_plan_ = !next_phase_ || needs_plan_ || !requests_.evictions.empty() ||
+                       (!requests_.shard_usages.empty() && may_apply_usages());
   if (!outcome_ && !has_proposed_plan_) {
     delta.phase = next_phase_;
   } else if (!outcome_) {
@@ -647,6 +663,10 @@ void Coordinator::propose_next_view() {
     }
     update_retained_leavers();
     requests_.standby_leavers = find_standby_leavers();
+    std::map<ShardId, ShardUsage> deferred_usages;
+    if (!may_apply_usages()) {
+      deferred_usages.swap(requests_.shard_usages);
+    }
     delta = planner_.plan_delta(view, requests_);
     if (retain_needed_leavers(delta)) {
       context_.trace_branch("leaver_awaits_remaining_replica");
@@ -664,9 +684,10 @@ void Coordinator::propose_next_view() {
     // Each view causes a plan, by which time further sizes have arrived.
     if (changes_only_usages(delta, view) && !are_usages_due()) {
       delta.changed_shards.clear();
-    } else {
-      requests_.shard_usages.clear();
+    } else if (!std::exchange(requests_.shard_usages, {}).empty()) {
+      next_usage_time_ = context_.get_time() + context_.get_settings().lease / 4;
     }
+    requests_.shard_usages.merge(deferred_usages);
   }
   needs_plan_ = false;
   if (!is_empty(delta, view)) {

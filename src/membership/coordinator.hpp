@@ -46,6 +46,9 @@ class Coordinator {
   void request_deletion(ShardId shard, const ShardTotals& totals);
   [[nodiscard]] bool has_deletion_request(ShardId shard) const { return requests_.deletions.contains(shard); }
 
+  /// Asks for a new Member::pool_share.
+  void request_pool_share(NodeId node, std::uint32_t share);
+
   [[nodiscard]] const NoticeTracker& get_notices() const { return notices_; }
   [[nodiscard]] RecoveryTimer& get_recovery_timer() { return recovery_timer_; }
 
@@ -54,6 +57,7 @@ class Coordinator {
 
  private:
   bool are_usages_due();
+  [[nodiscard]] bool may_apply_usages() const;
   void step_down();
   void check_unavailable_shards();
   void update_silent_nodes();
@@ -104,6 +108,7 @@ class Coordinator {
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};
+  Time next_usage_time_{};
   Time retention_end_time_ = never;  ///< The earliest one of `requests_.retained_leavers`.
   Time vote_end_time_ = never;       ///< Until then, leavers keep their votes (R99).
   NodeId sampled_last_node_id_;

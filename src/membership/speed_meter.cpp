@@ -49,9 +49,21 @@ LinkSpeed compute_link_speed(const ResourceUsage& usage, Duration duration) {
               static_cast<double>(std::max(usage.sent_bytes, usage.received_bytes)) / to_seconds(duration)};
 }
 
-std::optional<double> compute_cpu_share(const ResourceUsage& usage, Duration stall_time, Duration duration) {
+Duration compute_stop_time(const ResourceUsage& usage, Duration stall_time) {
   // A timer also waits for the network thread's own work.
-  const Duration stop_time = std::max(stall_time - usage.network_thread.running, Duration{});
+  return std::max(stall_time - usage.network_thread.running, Duration{});
+}
+
+double compute_utilization(const ResourceUsage& usage, Duration stall_time, Duration duration) {
+  const Duration busy_time =
+      std::max({usage.network_thread.get_demand(), usage.all_threads.runnable, usage.time_per_cpu});
+  // A late timer of a thread that waits for a CPU shows no stop.
+  const Duration stop_time = compute_stop_time(usage, stall_time - usage.network_thread.runnable);
+  return std::min(1.0, to_seconds(busy_time) / to_seconds(std::max(duration - stop_time, duration / 20)));
+}
+
+std::optional<double> compute_cpu_share(const ResourceUsage& usage, Duration stall_time, Duration duration) {
+  const Duration stop_time = compute_stop_time(usage, stall_time);
   const double unstopped_share = 1 - to_seconds(stop_time) / to_seconds(duration);
   if (const Duration demand = usage.all_threads.get_demand(); demand >= duration / 4) {
     return std::min(unstopped_share, to_seconds(usage.all_threads.running) / to_seconds(demand));
@@ -97,6 +109,9 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   const Duration stall_time = reading.stall_time - start.stall_time;
   SpeedSample sample{.duration = now - start.time,
                      .cpu_share = compute_cpu_share(usage, stall_time, now - start.time),
+                     .utilization = compute_utilization(usage, stall_time, now - start.time),
+                     .bytes_per_second = static_cast<double>(usage.sent_bytes + usage.received_bytes) /
+                                         to_seconds(now - start.time),
                      .link_test = now < next_link_test_time_ ? link_test_result_ : std::nullopt};
   if (stall_time - usage.network_thread.get_demand() >= min_suspicious_tick_delay) {
     frequent_tick_end_time_ = now + 2 * interval;

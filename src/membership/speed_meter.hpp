@@ -21,6 +21,9 @@ struct SpeedSample {
   /// Present if the job's traffic has saturated the link: the empty echoes of all peers were slow, apart from
   /// this node's own CPU time. Its rate is then the link's speed.
   std::optional<LinkSpeed> saturated_link;
+  /// The share of the time in which the process could not have handled more, for lack of CPU time.
+  double utilization = 0;
+  double bytes_per_second = 0;         ///< Sent and received.
   std::optional<LinkSpeed> link_test;  ///< The latest one, until the next may start.
 };
 

@@ -111,11 +111,11 @@ void StragglerDetector::on_reply(const Sender& sender, const SpeedReply& reply) 
   known.link = reply.link;
 }
 
-void StragglerDetector::poll() {
+std::optional<SpeedSample> StragglerDetector::poll() {
   const std::optional<SpeedSample> sample = meter_.poll([this] { return choose_peers(); });
   poll_capacity_test();
   if (!sample || cause_) {
-    return;
+    return sample;
   }
   for (const NodeId requester : std::exchange(requesters_, {})) {
     messenger_.send(requester, SpeedReply{.cpu_share = sample->cpu_share,
@@ -125,6 +125,7 @@ void StragglerDetector::poll() {
     continue_comparison(*sample);
   }
   sample_message_count_ = 0;
+  return sample;
 }
 
 void StragglerDetector::continue_comparison(const SpeedSample& sample) {

@@ -34,7 +34,8 @@ class StragglerDetector {
   StragglerDetector(MemberContext& context, Messenger& messenger, const FailureDetector& detector,
                     std::function<std::uint32_t()> count_running_workers);
 
-  void poll();
+  /// Returns the sample of this node's speed that has just ended, if any.
+  std::optional<SpeedSample> poll();
   void count_received_message() { ++sample_message_count_; }
 
   /// Has a value, for good, once this node is a straggler.

@@ -43,12 +43,16 @@ struct ProcessInfo {
   friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
 };
 
+inline constexpr std::uint32_t full_pool_share = 8;
+
 struct Member {
   NodeId id = NodeId::none;
   ProcessInfo process;
   bool is_leaving = false;
   /// The active task shard; `none` unless the member is working, or is a leaver that finishes its tasks.
   ShardId task_shard = ShardId::none;
+  /// Its primaries and replicas are in proportion to this. It is at least 1, and lower for a slow member.
+  std::uint32_t pool_share = full_pool_share;
 
   [[nodiscard]] bool is_working() const { return process.worker_count > 0 && !is_leaving; }
   [[nodiscard]] bool has_stopped() const { return is_leaving && task_shard == ShardId::none; }

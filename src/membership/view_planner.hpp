@@ -44,6 +44,7 @@ struct ViewRequests {
   std::set<NodeId> link_endpoints;
   std::set<SealedShard> sealed_shards;
   std::map<ShardId, ShardUsage> shard_usages;
+  std::map<NodeId, std::uint32_t> pool_shares;
   bool needs_object_pool = false;
   bool needs_key_pool = false;
   std::set<NodeId> object_homes;

@@ -109,6 +109,7 @@ Neighborhood MemberStack::on_view() {
   }
   termination_.on_view(tree);
   deleter_.on_view(tree);
+  share_balancer_.on_view(tree);
   timeline_.on_view(tree);
   bound_tracker_.on_view(tree, timeline_.is_initiator());
   return {.tree_root = get_tree_root(view),
@@ -239,6 +240,7 @@ void MemberStack::poll_layers(Report report) {
   termination_.poll();
   deleter_.poll();
   bound_tracker_.poll();
+  share_balancer_.poll();
   timeline_.poll();
   values_.poll();
 }
@@ -253,7 +255,9 @@ void MemberStack::declare_straggler(std::string cause) {
 }
 
 void MemberStack::poll_speed(Report& report) {
-  straggler_detector_.poll();
+  if (const std::optional<SpeedSample> sample = straggler_detector_.poll()) {
+    share_balancer_.add_sample(*sample);
+  }
   if (const std::optional<std::string>& cause = straggler_detector_.get_cause(); cause && !straggler_) {
     declare_straggler(*cause);
   }

@@ -10,6 +10,7 @@
 #include "node/node.hpp"
 #include "node/pool_splitter.hpp"
 #include "node/result_handover.hpp"
+#include "node/share_balancer.hpp"
 #include "node/size_reporter.hpp"
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
@@ -91,6 +92,7 @@ class MemberStack {
   ResultHandover result_handover_;
   SizeReporter size_reporter_;
   PoolSplitter splitter_{context_, replication_};
+  ShareBalancer share_balancer_{context_, messenger_, membership_.get_coordinator()};
   StorageServer storage_server_;
   StorageClient storage_;
   SnapshotService snapshots_;

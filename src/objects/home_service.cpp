@@ -308,8 +308,20 @@ std::optional<std::string> HomeService::poll() {
   tried_shard_indices_.clear();
   held_byte_count_ = 0;
   held_stream_hashes_.clear();
-  std::erase_if(requests_, [this](const QueuedRequest& queued) {
-    if (budget_.is_exhausted(context_) || !try_request(queued)) {
+  // Thousands of requests can wait for shards that are congested or not yet serving, and each poll passes all
+  // of them.
+  std::vector<std::uint8_t> is_shard_blocked(requests_.empty() ? 0 : table_.routes.size());
+  std::erase_if(requests_, [&](const QueuedRequest& queued) {
+    const std::uint32_t index = queued.request.shard_index;
+    const bool is_from_task = queued.requester.node != NodeId::none && index < is_shard_blocked.size();
+    if ((is_from_task && is_shard_blocked[index] != 0) || budget_.is_exhausted(context_)) {
+      return false;
+    }
+    if (!try_request(queued)) {
+      if (is_from_task) {
+        const Primary* primary = replication_.find_serving_primary(table_.routes[index].shard);
+        is_shard_blocked[index] = primary == nullptr || primary->is_congested() ? 1 : 0;
+      }
       return false;
     }
     budget_.add_bytes(get_size(queued.request));

@@ -10,8 +10,10 @@ constexpr std::size_t max_pending_operation_bytes = std::size_t{16} << 20U;
 constexpr Duration short_deferral_time = std::chrono::milliseconds(1);
 constexpr Duration max_group_commit_interval = std::chrono::milliseconds(20);
 
-/// Equals 31 kB/s, so the dozen replicas of a pool on one node receive under 0.4 MB/s.
+/// Equals 31 kB/s, so the dozen replicas of a pool on one node receive under 0.4 MB/s. More shards, as on the
+/// founder of a pool, share that sum.
 constexpr Duration throttled_time_per_byte = std::chrono::microseconds(32);
+constexpr std::size_t usual_replica_count = 12;
 /// Requests within this time at that rate are not delayed.
 constexpr Duration throttled_burst_time = std::chrono::milliseconds(100);
 
@@ -127,14 +129,31 @@ void Primary::call_after_commit(std::function<void()> callback) {
 
 void Primary::count_request(std::size_t byte_count) {
   request_bytes_ += byte_count + bytes_per_request;
-  if (is_throttled_) {
-    throttle_time_ = std::max(throttle_time_, context_.get_time()) +
-                     static_cast<Duration::rep>(byte_count) * throttled_time_per_byte;
+  if (is_throttled()) {
+    throttle_time_ = std::max(throttle_time_, context_.get_time()) + get_throttled_time(byte_count);
+  }
+}
+
+Duration Primary::get_throttled_time(std::size_t byte_count) const {
+  const std::size_t shard_count = std::max<std::size_t>(throttled_shard_count_, usual_replica_count);
+  return static_cast<Duration::rep>(byte_count * shard_count / usual_replica_count) * throttled_time_per_byte;
+}
+
+void Primary::set_throttled(std::size_t shard_count) {
+  if (std::exchange(throttled_shard_count_, shard_count) > 0 && shard_count == 0) {
+    throttle_time_ = {};
+    context_.wake_at(context_.get_time());
+  }
+}
+
+void Primary::add_throttle_credit(std::size_t byte_count) {
+  if (is_throttled()) {
+    throttle_time_ -= get_throttled_time(byte_count / throttled_shard_count_);
   }
 }
 
 bool Primary::is_congested() const {
-  if (is_throttled_ && throttle_time_ > context_.get_time() &&
+  if (is_throttled() && throttle_time_ > context_.get_time() &&
       !context_.is_due(throttle_time_ - throttled_burst_time)) {
     context_.trace_branch("request_throttled");
     return true;
@@ -155,6 +174,12 @@ bool Primary::has_committed_effects() const {
 
 bool Primary::is_copying() const {
   return std::ranges::any_of(followers_, [](const auto& entry) { return entry.second.copy.has_value(); });
+}
+
+std::size_t Primary::count_unfinished_copies() const {
+  return static_cast<std::size_t>(std::ranges::count_if(followers_, [](const auto& entry) {
+    return !entry.second.is_counted && (!entry.second.is_started || entry.second.copy);
+  }));
 }
 
 void Primary::on_sync_reply(NodeId sender, SyncReply reply) {
@@ -186,17 +211,21 @@ void Primary::on_append_reply(NodeId sender, const AppendReply& reply) {
   }
 }
 
-void Primary::on_copy_reply(NodeId sender, const CopyReply& reply) {
+std::size_t Primary::on_copy_reply(NodeId sender, const CopyReply& reply) {
   const auto entry = followers_.find(sender);
   if (entry == followers_.end() || entry->second.learner_since != reply.learner_since) {
-    return;
+    return 0;
   }
-  if (std::optional<CopySender>& copy = entry->second.copy) {
-    entry->second.commit_credit += get_earned_credit(copy->on_receipt(context_, reply.receipt));
-    if (copy->is_complete()) {
-      copy.reset();
-    }
+  std::optional<CopySender>& copy = entry->second.copy;
+  if (!copy) {
+    return 0;
   }
+  const std::size_t byte_count = copy->on_receipt(context_, reply.receipt);
+  entry->second.commit_credit += get_earned_credit(byte_count);
+  if (copy->is_complete()) {
+    copy.reset();
+  }
+  return byte_count;
 }
 
 void Primary::update_commit_index() {
@@ -237,7 +266,7 @@ void Primary::update_commit_index() {
   }
 }
 
-void Primary::poll(std::size_t copy_window_piece_count, PollBudget& copy_budget) {
+void Primary::poll(std::size_t copy_window_piece_count, PollBudget& copy_budget, std::size_t max_copy_count) {
   if (!is_serving_) {
     // The log can only grow by the missing replies, so a learner can replace a silent backup meanwhile.
     request_logs();
@@ -247,11 +276,12 @@ void Primary::poll(std::size_t copy_window_piece_count, PollBudget& copy_budget)
     release_time_ = never;
     last_release_time_ = context_.get_time();
   }
+  start_copies(max_copy_count);
   for (auto& [node, follower] : followers_) {
-    if (!follower.is_counted) {
-      poll_learner(node, follower, copy_window_piece_count, copy_budget);
-    } else if (follower.is_started) {
+    if (follower.is_started && follower.is_counted) {
       send_entries(node, follower);
+    } else if (follower.is_started) {
+      poll_learner(node, follower, copy_window_piece_count, copy_budget);
     }
   }
 }
@@ -268,15 +298,28 @@ void Primary::request_logs() {
   sync_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
 }
 
+// The owner comes first, because it takes over the shard's requests and further copies.
+void Primary::start_copies(std::size_t max_copy_count) {
+  auto copy_count = static_cast<std::size_t>(
+      std::ranges::count_if(followers_, [](const auto& entry) { return entry.second.copy.has_value(); }));
+  for (const bool is_owner : {true, false}) {
+    for (const Learner& config : config_.learners) {
+      Follower& learner = followers_.at(config.node);
+      if ((config.node == config_.owner) == is_owner && !learner.is_started && copy_count < max_copy_count) {
+        ++copy_count;
+        learner.is_started = true;
+        learner.copy_index = replica_.get_last_index();
+        release_entries();  // The promotion waits for the commit of `copy_index`.
+        learner.window = SendWindow(to_number(learner.copy_index));
+        learner.commit_credit = window_bytes;
+        learner.copy.emplace(get_term(), config, replica_);
+      }
+    }
+  }
+}
+
 void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count,
                            PollBudget& copy_budget) {
-  if (!std::exchange(learner.is_started, true)) {
-    learner.copy_index = replica_.get_last_index();
-    release_entries();  // The promotion waits for the commit of `copy_index`.
-    learner.window = SendWindow(to_number(learner.copy_index));
-    learner.commit_credit = window_bytes;
-    learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since}, replica_);
-  }
   if (learner.copy) {
     learner.copy->poll(context_, messenger_, copy_window_piece_count, copy_budget);
     return;

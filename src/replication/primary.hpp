@@ -46,9 +46,12 @@ class Primary {
   /// callbacks or operations are pending, or it is throttled and has exceeded its rate.
   [[nodiscard]] bool is_congested() const;
 
-  /// R53: a throttled shard shares a link with a priority copy, and accepts requests only at a low byte rate.
-  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
-  [[nodiscard]] bool is_throttled() const { return is_throttled_; }
+  /// R53: a throttled shard shares a node with an urgent copy, and accepts requests only at a low byte rate.
+  /// It shares that rate with the others of `shard_count` throttled shards. A count of 0 ends the throttle.
+  void set_throttled(std::size_t shard_count);
+  [[nodiscard]] bool is_throttled() const { return throttled_shard_count_ > 0; }
+  /// Lets a throttled shard accept its share of `byte_count` further bytes.
+  void add_throttle_credit(std::size_t byte_count);
 
   /// Whether the machine has applied the entries that this replica received as a follower.
   [[nodiscard]] bool has_applied_earlier_terms() const { return has_finished(first_ticket_); }
@@ -60,16 +63,21 @@ class Primary {
   [[nodiscard]] const ShardConfig& get_config() const { return config_; }
   [[nodiscard]] Replica& get_replica() const { return replica_; }
   [[nodiscard]] bool is_copying() const;
+  /// Counts the learners whose copies are running or have not started.
+  [[nodiscard]] std::size_t count_unfinished_copies() const;
 
   void on_sync_reply(NodeId sender, SyncReply reply);
   void on_append_reply(NodeId sender, const AppendReply& reply);
-  void on_copy_reply(NodeId sender, const CopyReply& reply);
+  /// Returns the size of the pieces that `reply` newly acknowledges.
+  std::size_t on_copy_reply(NodeId sender, const CopyReply& reply);
 
   /// Advances the commit index and runs the callbacks that it releases.
   void update_commit_index();
 
-  /// Sends what is due. Each copy keeps up to `copy_window_piece_count` pieces in transit.
-  void poll(std::size_t copy_window_piece_count, PollBudget& copy_budget);
+  /// Sends what is due. Each copy keeps up to `copy_window_piece_count` pieces in transit. A further
+  /// one starts only while fewer than `max_copy_count` are running.
+  void poll(std::size_t copy_window_piece_count, PollBudget& copy_budget,
+            std::size_t max_copy_count = SIZE_MAX);
 
   /// Counts toward ShardConfig::request_bytes_per_second, as each appended entry does.
   void count_request(std::size_t byte_count);
@@ -118,6 +126,8 @@ class Primary {
   void update_serving();
   [[nodiscard]] std::optional<Promotion> make_promotion(NodeId learner) const;
   void request_logs();
+  [[nodiscard]] Duration get_throttled_time(std::size_t byte_count) const;
+  void start_copies(std::size_t max_copy_count);
   void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count,
                     PollBudget& copy_budget);
   void send_entries(NodeId node, Follower& follower);
@@ -133,7 +143,7 @@ class Primary {
   std::deque<CommitCallback> callbacks_;
   std::uint64_t request_bytes_ = 0;
   bool is_serving_ = false;
-  bool is_throttled_ = false;
+  std::uint32_t throttled_shard_count_ = 0;
   Time throttle_time_{};  ///< When the throttled requests so far would have ended at the permitted rate.
   Time sync_time_{};
   LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.

@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::size_t copy_window_piece_count = 16;
 
+/// Each running copy keeps a piece in transit, so this bounds the bytes that the copies of a node queue.
+constexpr std::size_t max_first_piece_bytes = 8 * piece_bytes;
+/// The copy of a shard up to this size never waits for another.
+constexpr std::size_t max_immediate_copy_bytes = piece_bytes / 16;
+
+/// A byte of a request costs its home several times as much CPU time as a byte of a copy.
+constexpr std::size_t copied_bytes_per_request_byte = 8;
+
 }  // namespace
 
 Replication::HostedShard::HostedShard(Replication& layer, const ShardConfig& config)
@@ -50,10 +58,49 @@ void Replication::on_view() {
       pending_shards_.push_back(config.id);
     }
     shard.staying_replica_count = count_staying_replicas(view, config);
-    shard.primary.set_throttled(
-        config.kind != ShardKind::tasks &&
-        std::ranges::any_of(config.replicas, [&](NodeId id) { return priority_copy_nodes.contains(id); }));
+    shard.shares_node_with_priority_copy =
+        std::ranges::any_of(config.replicas, [&](NodeId id) { return priority_copy_nodes.contains(id); });
     primaries_by_kind_.at(to_number(config.kind)).push_back(&shard.primary);
+  }
+  update_throttles();
+}
+
+// R52: a copy that has not started retains no log. So the copies start a few at a time, in order of the
+// staying replicas and copies that precede them, and the first ones end early.
+void Replication::admit_copies() {
+  std::vector<std::pair<std::size_t, HostedShard*>> copies;
+  for (HostedShard& shard : std::views::values(hosted_shards_)) {
+    shard.max_copy_count = 0;
+    const std::size_t holder_count = shard.staying_replica_count + shard.primary.get_config().learners.size();
+    for (std::size_t count = shard.primary.count_unfinished_copies(); count > 0; --count) {
+      copies.emplace_back(holder_count - count, &shard);
+    }
+  }
+  std::ranges::stable_sort(copies, {}, [](const auto& copy) { return copy.first; });
+  std::uint64_t first_piece_bytes = 0;
+  for (HostedShard* shard : std::views::values(copies)) {
+    const std::uint64_t byte_count = shard->primary.get_replica().get_state_bytes();
+    if (first_piece_bytes < max_first_piece_bytes || byte_count <= max_immediate_copy_bytes) {
+      first_piece_bytes += std::min<std::uint64_t>(byte_count, piece_bytes);
+      ++shard->max_copy_count;
+    } else {
+      context_.trace_branch("copy_awaits_earlier_copies");
+    }
+  }
+}
+
+// R53: keys yield to the copies of shards with one staying replica by a rule of their own, in KeyService.
+void Replication::update_throttles() {
+  const std::size_t min_staying_count = std::min<std::size_t>(2, context_.get_settings().replica_count);
+  const bool sends_urgent_copy =
+      std::ranges::any_of(std::views::values(hosted_shards_), [&](const HostedShard& shard) {
+        return shard.staying_replica_count < min_staying_count && shard.primary.is_copying();
+      });
+  for (HostedShard& shard : std::views::values(hosted_shards_)) {
+    const ShardKind kind = shard.primary.get_config().kind;
+    const bool is_throttled = (kind != ShardKind::tasks && shard.shares_node_with_priority_copy) ||
+                              (kind == ShardKind::objects && sends_urgent_copy);
+    shard.primary.set_throttled(is_throttled ? get_primaries(kind).size() : 0);
   }
 }
 
@@ -92,10 +139,17 @@ void Replication::poll() {
   }
   // The copies share one window, because log entries queue behind their pieces.
   const std::size_t piece_count =
-      std::max<std::size_t>(1, copy_window_piece_count / std::max<std::size_t>(1, copy_count));
+      copy_window_piece_count / std::clamp<std::size_t>(copy_count, 1, max_first_piece_bytes / piece_bytes);
+  if (copy_count > 0) {
+    admit_copies();
+  }
   for (auto& [id, shard] : hosted_shards_) {
-    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? piece_count : 1, copy_budget_);
+    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? piece_count : 1, copy_budget_,
+                       shard.max_copy_count);
     shard.channels.poll();
+  }
+  if (copy_count > 0) {
+    update_throttles();
   }
 }
 
@@ -139,8 +193,16 @@ void Replication::on_append_reply(const Sender& sender, const AppendReply& reply
 }
 
 void Replication::on_copy_reply(const Sender& sender, const CopyReply& reply) {
-  if (Primary* primary = find_primary(reply.target)) {
-    primary->on_copy_reply(sender.id, reply);
+  Primary* primary = find_primary(reply.target);
+  if (primary == nullptr) {
+    return;
+  }
+  // R53: requests keep a share of the copies' rate, so a large copy does not stop the job.
+  const std::size_t byte_count = primary->on_copy_reply(sender.id, reply);
+  for (HostedShard& shard : std::views::values(hosted_shards_)) {
+    if (!shard.shares_node_with_priority_copy) {
+      shard.primary.add_throttle_credit(byte_count / copied_bytes_per_request_byte);
+    }
   }
 }
 

@@ -51,8 +51,12 @@ class Replication {
     Primary primary;
     ChannelEndpoint channels;
     std::size_t staying_replica_count = 0;
+    std::uint32_t max_copy_count = 0;
+    bool shares_node_with_priority_copy = false;
   };
 
+  void admit_copies();
+  void update_throttles();
   void continue_split(Primary& primary);
   Primary* find_primary(ShardTerm target);
   void on_sync_reply(const Sender& sender, SyncReply reply);

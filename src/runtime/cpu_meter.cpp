@@ -71,8 +71,9 @@ double CpuMeter::measure_utilization(Duration worker_process_time) {
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   const double used_seconds =
       to_seconds(worker_process_time) + cpu_seconds - std::exchange(last_cpu_seconds_, cpu_seconds);
-  const double capacity_seconds =
-      to_seconds(now - std::exchange(last_read_time_, now)) * static_cast<double>(get_allowed_cpus().size());
+  const auto cpu_count = static_cast<double>(get_allowed_cpus().size());
+  usage_.time_per_cpu += from_seconds(used_seconds / cpu_count);
+  const double capacity_seconds = to_seconds(now - std::exchange(last_read_time_, now)) * cpu_count;
   return used_seconds < capacity_seconds ? used_seconds / capacity_seconds : 1;
 }
 

@@ -2,10 +2,11 @@
 // exits if it has no vote or primary and each of its shards has a staying replica that has just answered.
 // Without it, second and third copies use the notice, and announced leaves lose a shard.
 //
-// R53: Requests, key flights and splits yield to priority copies. On saturated links, keys also yield at both
-// ends of every copy of a leaver's shard with one staying replica. Views overtake the pieces of large copies,
-// and then go directly to all of up to 32 members. Without it, the job's own traffic makes a priority copy
-// miss the notice.
+// R53: Requests, key flights and splits yield to priority copies. Object requests also yield at the sender of
+// any copy of a shard with fewer than two staying replicas, where they get an eighth of the copied bytes. On
+// saturated links, keys also yield at both ends of every copy of a leaver's shard with one staying replica.
+// Views overtake the pieces of large copies, and then go directly to all of up to 32 members. Without it, the
+// job's own traffic makes a priority copy miss the notice.
 //
 // R59: A shard completes one move before it starts the next. While it has a learner or a leaving replica, it
 // keeps a staying owner and a staying primary, and sheds no replica. It is not split while a replica leaves.

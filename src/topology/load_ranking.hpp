@@ -5,17 +5,20 @@
 #include <vector>
 
 #include "topology/failure_domains.hpp"
+#include "topology/pool_shares.hpp"
 
 namespace lifeline::detail {
 
-/// Orders the candidates by the summed weights of the replicas that they hold of one kind of shard.
+/// Orders the candidates by the summed weights of the replicas that they hold of one kind of shard. The
+/// weights are scaled by the candidates' pool shares.
 class LoadRanking {
  public:
   using Candidate = FailureDomains::Candidate;
-  using Key = std::tuple<std::uint64_t, std::uint64_t, const Candidate*>;
+  using Key = std::tuple<bool, std::uint64_t, std::uint64_t, const Candidate*>;
 
-  explicit LoadRanking(const FailureDomains& domains)
-      : candidates_(&domains.get_candidates()), loads_(candidates_->size()) {
+  /// `shares` has the pool share of each candidate, and must outlive this object.
+  LoadRanking(const FailureDomains& domains, const std::vector<std::uint32_t>& shares)
+      : candidates_(&domains.get_candidates()), shares_(&shares), loads_(candidates_->size()) {
     for (const Candidate& candidate : *candidates_) {
       keys_.insert(make_key(&candidate));
     }
@@ -32,6 +35,10 @@ class LoadRanking {
     return shard.kind == ShardKind::tasks ? task_shard_weight : size + (root_bytes >> shard.range.depth);
   }
 
+  [[nodiscard]] std::uint64_t get_scaled_weight(const ShardConfig& shard, const Candidate* candidate) const {
+    return scale_weight(get_weight(shard), (*shares_)[get_index(candidate)]);
+  }
+
   [[nodiscard]] std::uint64_t get_load(const Candidate* candidate) const {
     return loads_[get_index(candidate)];
   }
@@ -39,7 +46,8 @@ class LoadRanking {
 
   void change_load(const Candidate* candidate, const ShardConfig& shard, int replica_count) {
     auto entry = keys_.extract(make_key(candidate));
-    loads_[get_index(candidate)] += static_cast<std::uint64_t>(replica_count) * get_weight(shard);
+    loads_[get_index(candidate)] +=
+        static_cast<std::uint64_t>(replica_count) * get_scaled_weight(shard, candidate);
     entry.value() = make_key(candidate);
     keys_.insert(std::move(entry));
   }
@@ -49,10 +57,13 @@ class LoadRanking {
     return static_cast<std::size_t>(candidate - candidates_->data());
   }
   [[nodiscard]] Key make_key(const Candidate* candidate) const {
-    return {get_load(candidate), candidate->tie_breaker, candidate};
+    // A slow candidate must not be the first choice whenever it holds nothing.
+    const bool is_slow = (*shares_)[get_index(candidate)] < full_pool_share;
+    return {is_slow, get_load(candidate), candidate->tie_breaker, candidate};
   }
 
   const std::vector<Candidate>* candidates_;
+  const std::vector<std::uint32_t>* shares_;
   std::vector<std::uint64_t> loads_;
   std::set<Key> keys_;
 };

@@ -100,6 +100,14 @@ void apply_usages(View& next, const std::map<ShardId, ShardUsage>& usages) {
   }
 }
 
+void apply_pool_shares(View& next, const std::map<NodeId, std::uint32_t>& shares) {
+  for (Member& member : next.members) {
+    if (const auto entry = shares.find(member.id); entry != shares.end()) {
+      member.pool_share = entry->second;
+    }
+  }
+}
+
 /// R48: the child starts on the replicas of its parent, each of which has the sealed state.
 void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
   for (const auto& [id, depth] : sealed_shards) {
@@ -358,6 +366,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_promotions(next, requests, replica_count_);
   apply_loads(next, requests);
   apply_usages(next, requests.shard_usages);
+  apply_pool_shares(next, requests.pool_shares);
   const bool finishes_round =
       !view.is_round_finished && requests.finished_phase_count == view.phase.index + 1;
   apply_rollbacks(next, requests.rollbacks, finishes_round);

@@ -38,8 +38,12 @@ class TargetSelector {
     for (const Candidate& candidate : domains.get_candidates()) {
       usages_.push_back(make_memory_usage(candidate.member->process));
     }
+    for (const auto& [node, share] : list_pool_shares(view)) {
+      shares_.push_back(share);
+      total_share_ += share;
+    }
     for (const ShardConfig& shard : view.shards) {
-      kinds_.try_emplace(shard.kind, domains).first->second.total_load +=
+      kinds_.try_emplace(shard.kind, domains, shares_).first->second.total_load +=
           set_size_ * LoadRanking::get_weight(shard);
       change_holder_loads(shard, 1);
       if (!shard.learners.empty() || shard.replicas.size() > set_size_) {
@@ -180,7 +184,8 @@ class TargetSelector {
  private:
   /// Each kind of shard is balanced by itself.
   struct Kind {
-    explicit Kind(const FailureDomains& domains) : ranking(domains) {}
+    Kind(const FailureDomains& domains, const std::vector<std::uint32_t>& shares)
+        : ranking(domains, shares) {}
 
     LoadRanking ranking;  ///< Of the target sets, and of the holders of pool shards that have none yet.
     std::uint64_t total_load = 0;  ///< Once all target sets are complete.
@@ -205,21 +210,22 @@ class TargetSelector {
   /// of the sizes, and keeps a member's bytes within 1.25 times the mean.
   [[nodiscard]] std::uint64_t get_load_limit(const ShardConfig& shard) const {
     const std::uint64_t total_load = kinds_.at(shard.kind).total_load;
-    const std::size_t candidate_count = domains_.get_candidates().size();
-    return is_balanced(shard) ? (total_load + (total_load / 8)) / candidate_count
-                              : (2 * total_load / candidate_count) + (3 * LoadRanking::task_shard_weight);
+    return is_balanced(shard)
+               ? (total_load + (total_load / 8)) * full_pool_share / total_share_
+               : (2 * total_load * full_pool_share / total_share_) + (3 * LoadRanking::task_shard_weight);
   }
   [[nodiscard]] bool is_overloaded(const ShardConfig& shard, const Candidate* candidate) const {
     return get_load(shard, candidate) > get_load_limit(shard);
   }
   [[nodiscard]] bool has_share(const ShardConfig& shard, const Candidate* candidate) const {
-    return get_load(shard, candidate) + LoadRanking::get_weight(shard) <= get_load_limit(shard);
+    return get_load(shard, candidate) + kinds_.at(shard.kind).ranking.get_scaled_weight(shard, candidate) <=
+           get_load_limit(shard);
   }
 
   /// Whether a move of `shard` gains enough that no later one undoes it.
   [[nodiscard]] bool is_improvement(const ShardConfig& shard, const Candidate* source,
                                     const Candidate* target) const {
-    const std::uint64_t weight = LoadRanking::get_weight(shard);
+    const std::uint64_t weight = kinds_.at(shard.kind).ranking.get_scaled_weight(shard, target);
     return !is_balanced(shard) ? 2 * get_load(shard, target) <= get_load(shard, source)
                                : get_load(shard, target) + weight + (weight / 2) <= get_load(shard, source);
   }
@@ -314,7 +320,7 @@ class TargetSelector {
   }
 
   [[nodiscard]] const Candidate* find_least_loaded(const ShardConfig& shard, const auto& is_eligible) const {
-    for (const auto& [load, tie_breaker, candidate] : kinds_.at(shard.kind).ranking.get_keys()) {
+    for (const auto& [is_slow, load, tie_breaker, candidate] : kinds_.at(shard.kind).ranking.get_keys()) {
       if (is_eligible(*candidate)) {
         return candidate;
       }
@@ -380,6 +386,8 @@ class TargetSelector {
   std::size_t set_size_;
   bool has_key_pool_;
   std::unordered_map<ShardId, std::vector<NodeId>> task_shard_targets_;  ///< Those that are complete.
+  std::vector<std::uint32_t> shares_;  ///< The pool share of each candidate.
+  std::uint64_t total_share_ = 0;
   std::map<ShardKind, Kind> kinds_;
   std::vector<MemoryUsage> usages_;
   /// The holders of the shards that are moving. Which replica a move drops depends on the bytes of each

@@ -71,6 +71,8 @@ enum class MessageType : std::uint8_t {
   // node
   timeline_request = 80,
   timeline_reply,
+  load_wave_request,
+  load_wave_reply,
   // large values
   value_request = 88,
   value_status,

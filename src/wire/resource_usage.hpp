@@ -25,10 +25,12 @@ struct ResourceUsage {
   ThreadTimes network_thread;
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
+  Duration time_per_cpu{};  ///< The CPU time of the process, divided by the number of CPUs that it may use.
 
   ResourceUsage operator-(const ResourceUsage& earlier) const {
     return {all_threads - earlier.all_threads, network_thread - earlier.network_thread,
-            sent_bytes - earlier.sent_bytes, received_bytes - earlier.received_bytes};
+            sent_bytes - earlier.sent_bytes, received_bytes - earlier.received_bytes,
+            time_per_cpu - earlier.time_per_cpu};
   }
 };
 

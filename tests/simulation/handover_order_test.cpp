@@ -17,17 +17,21 @@ class HandoverOrder : public Scenario {
 
   /// Each node holds 96 MiB of replicas, which is 25 s of its link's time at the default rate.
   void start_large_run(double bytes_per_second = 4e6) {
+    fill_table(node_count, value_count);
+    get_faults().limit_links(get_cluster().get_live_processes(), 12s, bytes_per_second);
+  }
+
+  void fill_table(std::uint32_t initial_node_count, int key_count) {
     get_settings().workload.uses_objects = true;
     get_settings().job.object_shard_count = shard_count;
     get_directory().get_conditions().maximum_write_time = 100us;  // Each insertion waits for a sync.
-    start_run(node_count, 30s);
-    while (next_key_ < value_count) {
+    start_run(initial_node_count, 30s * node_count / initial_node_count);
+    while (next_key_ < key_count) {
       const CallPointer call = insert_value();
       wait_until([&] { return call->is_done != 0; });
     }
     get_directory().get_conditions() = {};
     get_cluster().run_for(2s);
-    get_faults().limit_links(get_cluster().get_live_processes(), 12s, bytes_per_second);
   }
 
   CallPointer insert_value() {
@@ -132,6 +136,26 @@ TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
   });
   excuse_known_symptom(status == RunStatus::finished, status == RunStatus::lost && has_late_leaver,
                        "the first copies miss the notice");
+}
+
+// The founder holds 16 MiB in shards of about 512 KiB, which is 4.2 s of its link's time.
+TEST_P(HandoverOrder, R52FounderSendsEachSmallShardOnceBeforeAnyTwice) {
+  fill_table(1, 256);
+  for (std::uint32_t count = 1; count < node_count; ++count) {
+    get_cluster().start_process();
+  }
+  get_faults().limit_links(get_cluster().get_live_processes(), 12s, 4e6);
+  const auto count_single_replicas = [this] {
+    return std::ranges::count_if(get_view().shards,
+                                 [](const ShardConfig& shard) { return shard.replicas.size() == 1; });
+  };
+  for (int count = 0; count < 80 && count_single_replicas() > 0; ++count) {
+    insert_value();
+    get_cluster().run_for(100ms);
+  }
+  EXPECT_EQ(count_single_replicas(), 0);
+  EXPECT_GT(count_branch("request_throttled"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 // One seed, because a run holds about 1 GB.
