@@ -23,6 +23,7 @@ The pause (R60) lasts for three round trips through the tree, from the median of
 | Double the pause after each cancelled wave | By reasoning: a termination wave waits for the end of the phase, so its cancellation says nothing. From 24 ms, five doublings a lease apart miss the promised 5 s. |
 | A pause of up to half a lease, always | On 33 to 53 nodes with 0.04 CPUs each, pings took 100 to 300 ms, and the views stood still for 1.1 to 1.3 s in every 3 s, while leavers waited. The pause is now a quarter of a lease while a leave is overdue. |
 | The measured length also for the pauses that an idle coordinator makes in each epoch | At a round trip of 20 ms, views came only every 346 ms, and a leaver needed over 2 s (**simulated**). Those pauses keep their constant length. |
+| A pause at any view | With ten joins a second, each pause began at a view with a pending shard (R57), which no wave passes, and no job ended (**simulated**). A due pause now holds the joins back until no shard is pending, for at most an eighth of a lease. |
 | Send the tree with the request, so that a parent can adopt the subtree of a departed child | Not built. A repeated wave is simpler, and is needed anyway for shards that move. |
 
 **A hazard found on the way.** A wave reported receipts that were appended but not committed. A successor without such a receipt writes the shard again, and remembers its own extents for reuse (R215), although the manifest names the

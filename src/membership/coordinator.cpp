@@ -72,6 +72,13 @@ bool differs_only_in_phase(const View& left, const View& right) {
          left.voters == right.voters && left.shards == right.shards && left.recovery == right.recovery;
 }
 
+/// R60: no wave passes a pending shard, which serves only after another view. So a pause that is due waits
+/// briefly for a view without one, and no join adds one meanwhile.
+bool awaits_pending_shards(const View& view, Duration churn_duration, Duration lease) {
+  return churn_duration >= lease && churn_duration < lease * 9 / 8 &&
+         std::ranges::any_of(view.shards, &ShardConfig::is_pending);
+}
+
 /// R79: whether `view` has outdated a leaver's request to end the run, after which clients may be answered.
 bool is_outdated_leave_snapshot(RunState state, bool may_continue, const View& view) {
   return state == RunState::suspended && may_continue && !view.is_vacating;
@@ -185,7 +192,7 @@ void Coordinator::on_view() {
     churn_start_time_ = now;
   }
   resume_views();
-  if (now - churn_start_time_ >= lease) {
+  if (now - churn_start_time_ >= lease && !awaits_pending_shards(view, now - churn_start_time_, lease)) {
     context_.trace_branch("views_deferred_for_waves");
     deferral_end_time_ = now + long_epoch_duration;
   }
@@ -654,6 +661,7 @@ void Coordinator::propose_next_view() {
   ViewDelta delta{.epoch = view.epoch + 1, .voters = view.voters, .outcome = outcome_};
   has_proposed_plan_ = !next_phase_ || needs_plan_ || !requests_.evictions.empty() ||
                        (!requests_.shard_usages.empty() && may_apply_usages());
+  std::map<ProcessNonce, ProcessInfo> deferred_joins;
   if (!outcome_ && !has_proposed_plan_) {
     delta.phase = next_phase_;
   } else if (!outcome_) {
@@ -663,6 +671,11 @@ void Coordinator::propose_next_view() {
     }
     update_retained_leavers();
     requests_.standby_leavers = find_standby_leavers();
+    const Duration lease = context_.get_settings().lease;
+    if (last_view_time_ - churn_start_time_ >= lease &&
+        awaits_pending_shards(view, context_.get_time() - churn_start_time_, lease)) {
+      deferred_joins.swap(requests_.joins);
+    }
     std::map<ShardId, ShardUsage> deferred_usages;
     if (!may_apply_usages()) {
       deferred_usages.swap(requests_.shard_usages);
@@ -689,7 +702,11 @@ void Coordinator::propose_next_view() {
     }
     requests_.shard_usages.merge(deferred_usages);
   }
-  needs_plan_ = false;
+  needs_plan_ = !deferred_joins.empty();
+  if (needs_plan_) {
+    requests_.joins.merge(deferred_joins);
+    deferral_end_time_ = context_.schedule_after(context_.get_settings().lease / 128);
+  }
   if (!is_empty(delta, view)) {
     // Members report to the first voter, and would need a heartbeat to notice each silent one. The order
     // alone causes no view, because two coordinators behind a broken link would alternate it.
