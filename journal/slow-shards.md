@@ -52,7 +52,7 @@ The cost is that 64 primaries serve a table of up to 1 GB, so a large job fetche
 
 **The first machine set the pace.** It ran two nodes and the coordinator, so it was two relays and two primaries. It was idle for 3% of the time, and the mean machine for 55%. A call took 155 ms on average, and a task 580 ms.
 
-**Wrong guess: more threads would remove waves.** With 256 threads the reads were no faster. Started tasks cannot move, so the nodes' shares of a round spread from 50% to 190% of the mean, instead of 80% to 135%. The limit stays at 15.
+**Wrong guess: more threads would remove waves.** With 256 threads the reads were no faster. Started tasks cannot move, so the shares of a round, from the lowest tenth of the nodes to the highest node, spread from 50% to 190% of the mean instead of 80% to 135%. The limit stays at 15.
 
 ### Which calls take a relay
 
