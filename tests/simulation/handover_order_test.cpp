@@ -145,15 +145,18 @@ TEST_P(HandoverOrder, R52FounderSendsEachSmallShardOnceBeforeAnyTwice) {
     get_cluster().start_process();
   }
   get_faults().limit_links(get_cluster().get_live_processes(), 12s, 4e6);
-  const auto count_single_replicas = [this] {
-    return std::ranges::count_if(get_view().shards,
-                                 [](const ShardConfig& shard) { return shard.replicas.size() == 1; });
+  const auto count_object_shards = [this](std::size_t replica_count) {
+    return std::ranges::count_if(get_view().shards, [&](const ShardConfig& shard) {
+      return shard.kind == ShardKind::objects && shard.replicas.size() == replica_count;
+    });
   };
-  for (int count = 0; count < 80 && count_single_replicas() > 0; ++count) {
+  // Copies that all run at once end only after the link has carried the table twice.
+  for (int count = 0; count < 80 && count_object_shards(1) > shard_count / 2; ++count) {
     insert_value();
     get_cluster().run_for(100ms);
   }
-  EXPECT_EQ(count_single_replicas(), 0);
+  EXPECT_LE(count_object_shards(1), shard_count / 2);
+  EXPECT_EQ(count_object_shards(3), 0);
   EXPECT_GT(count_branch("request_throttled"), 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
