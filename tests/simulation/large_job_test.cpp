@@ -136,7 +136,7 @@ TEST_P(LargeJob, StalledProposalsCauseNoPingsToTheirHome) {
   PeerSets earlier_peers = record_peers({MessageType::ping}, 4s);
   // The replicas of a stalled shard watch each other.
   for (const ShardConfig& shard : get_view().shards) {
-    if (shard.kind == ShardKind::objects && shard.has_replica(home.get_id())) {
+    if (shard.kind == ShardKind::objects && shard.replicas.front() == home.get_id()) {
       for (const Process* replica : get_processes(shard.replicas)) {
         earlier_peers[replica->get_endpoint()].insert(home.get_endpoint());
       }
