@@ -51,3 +51,42 @@ of the thread. I had suspected that views, which the growing shards cause twice 
 
 The overrun of a time limit is the final snapshot, at 0.7 to 1.5 GB/s, plus 0.15 s for the exit. Probes keep the queues near a third of their limit. Starting the snapshot early would need the storage's rate before
 the first snapshot, and is not built.
+
+## On hundreds of machines
+
+On 500 one-core machines with churn, ta021 with `--best 20` took 31.4 s. For 14 s after a leave almost no worker was busy, and the task shards had 40 to 70 MB. A build that sampled each node twice a second
+showed the same mechanism on 300 machines, though not that long a stall.
+
+- **Why the shards were large.** The policy was built to fill a third of the limit: each worker could add 4 MB/s until the queue had 32 MiB. That rate suits loopback, and these machines carry about 25 MB/s with their whole core.
+  Also, descendants with the stack's bound needed no probe, so one expansion could queue 5 MB.
+- **What a checkpoint replicated.** About 1 MB, and up to 22 MB in half a second. A node sent 10 to 20 MB/s to its backups, and up to 90. A request for earlier chunks, every 36 ms, moved up to 1 MiB, which is sent five times.
+- **Why all waited.** Four of five nodes had a pending checkpoint, and such a node is soon late by R40 and serves no thief. In the last 3 s the tasks were on a few nodes, and 10% to 30% of the nodes could give any.
+
+A longer probe wastes no larger share of the time: a state wastes one timeout, and has at least that much work. So a large queue buys only precision of the order. Three changes follow.
+
+1. Probes begin at 128 KiB, and their timeout grows with the square of the queue's size, up to the same 50 ms.
+2. A stack that has queued 256 states returns to the queue.
+3. A transfer of earlier chunks stops at 32 KiB.
+
+| **Measured** as 4 × 2 on a loaded host, after 5.5 s, one run each | Mean queue of a node | Largest | Sent to backups in the first second |
+|---|---|---|---|
+| Before | 28 MB | 36 MB | 33 MB/s |
+| 1 and 3, two runs | 2.6 and 2.7 MB | 6.5 and 7.3 MB | 2.6 MB/s |
+| All, two runs | 0.6 and 0.7 MB | 0.7 and 1.0 MB | Not recorded |
+
+Change 3 was not timed alone. In `BestFirstQueue.SubtreeWithOneBoundDoesNotFillTheQueue`, the old code fills all 128 MiB within a second.
+
+| **Measured** on 200 to 300 machines, one run each | Took | Mean queue | Traffic of a machine | Workers busy |
+|---|---|---|---|---|
+| Before; churn every 5 s, pauses and crashes | 12.6 s | 10 MB | 12.1 MB/s | 54% |
+| All changes; it ended before the first leave | 6.9 s | 0.8 MB | 2.0 MB/s | 83% |
+| The same, with a quarter of the requests for earlier chunks: not chosen | 6.8 s | | 1.9 MB/s | 79% |
+| All changes, on another cluster; churn every 2 s, pauses and two crashes | 7.2 s | | 2.3 MB/s | 85% |
+
+In the last run, 54 leaves took 0.45 s in the median and at most 1.06 s. The bound rises as fast as before: as 4 × 1, 3 s prove 2237 and 2239 without the changes, and 2240 and 2241 with 1 and 3.
+Starting the probes at 32 or 512 KiB gave 2235 to 2239, which is within the noise.
+
+**Not built.** Back pressure from replication needs a signal to the workers, and would still let a fast link build a queue that a leave must copy. At the limit, running the worst states first would free memory
+while the bound keeps rising, but the chunk pool would have to know the limit.
+
+**Open.** A probe lasts at most 50 ms, so a search of hours still fills its queues, and so do states that are too expensive to probe. Such a node's leave copies up to `--queue-memory-mib`.

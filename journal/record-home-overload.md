@@ -31,4 +31,4 @@ With 30 rounds, three seeds take 319 to 322 ms for each. The logs of the real ru
 
 **Wrong guess.** The home's 1,000 rejections suggested a node with an old view. They are probably the requests that it held when a view moved its shard.
 
-**Open.** The home still commits a proposal and a confirmation of every member, so half of a round follows its last task. The pings of blocking callers were removed [later](slow-shards.md).
+**Open.** The home committed a proposal and a confirmation of every member until [R109](round-latency.md#sparing-the-records-home). The pings of blocking callers were removed [later](slow-shards.md).

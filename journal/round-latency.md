@@ -98,9 +98,71 @@ Without the record a round takes 52 ms. So the goal of 40 ms needs both an end w
 On one host, a profile of 4 × 4 is flat (**measured** on a loaded host). In empty rounds the kernel has 42% of the CPU time, and no function of the program has 2%. With 1,000 tasks and under `strace`, a round has about 115 socket writes,
 300 futex calls and, in the simulator, 294 messages. Of those, 54% are log entries and their acknowledgements, and 11% announce bounds. Only fewer commits would halve that round.
 
+## On 300 machines
+
+A build that logged every message of two rounds gave the times below (**measured**, in ms from the round's first view, as ranges of the two rounds). Each machine has one core and four workers, and 55 ms of work.
+The clocks differ by up to 150 ms, so they were aligned by the waves' messages.
+
+| | With the record | `--no-record` |
+|---|---|---|
+| The median node has the view; has tasks | 7 to 10; 31 to 52 | 7 to 9; 25 to 32 |
+| The last task ends | 213 to 231 | 146 to 168 |
+| The last shard is idle | 277 to 302 | 179 to 187 |
+| The wave starts; the next view | 287 to 312; 312 to 343 | 184 to 192; 205 to 225 |
+| The set-up phase | 25 to 33 | 14 to 16 |
+| Messages that a node sends; its transfers | 216 to 227; 9 to 10 | 135 to 173; 8 to 10 |
+| Mean of all rounds | 351 | 241 |
+
+So the wave, which I had suspected most, takes only 20 to 33 ms, and the record 110. Its home handled over 1,500 messages from 47 peers, most of them on new connections.
+
+| Change | **Simulated** gain, on 300 nodes with one worker, without stalls |
+|---|---|
+| A parent waits for the next idle report of a child to which it has sent tasks. The root had received 170 reports in a round. | 2.7 reports for each node become 1.0. No time: 183 ms without the record, before and after. |
+| A read of set-up code is sent beside its agreement (R223). | The set-up phase: 35 to 26 ms |
+| **Only the best proposal goes to the home** (R109) | A round: 303 ms to 227 and 230, with two seeds. Relay bundles: 10 for each node to 0.2 to 3. Announcements: 5 to 10 become 11 to 19. |
+
+The agreement was the 10% that `many_rounds` had lost since 0.4.0. A round there now takes 6.8, 4.3, 3.8, 4.3 and 4.7 ms, against 8.3, 5.3, 4.5, 4.6 and 4.8 before, and 10.9, 7.5, 4.2, 4.7 and 4.6 for 0.4.0
+(**measured** alternately, while the load average fell from 31 to 24; the first two repetitions are mostly load).
+
+### Sparing the record's home
+
+| Option | **Simulated** round, ms |
+|---|---|
+| Unchanged, before the budget of packets | 318 to 330 |
+| A limit: only the root sends `watch`; and only the root sends provisional proposals | 325; 291 |
+| Drop what the home's announcements make redundant | 328 |
+| And let each level of the tree wait 2, 4 or 8 round trips longer | 298, 283, 293 |
+| Unchanged, with the budget of packets; with that staggering | 303; 303 |
+| And flood the values that task shards have committed, waiting 4 round trips for each level up to 125 ms | 235 |
+| **The same with 16, up to 250 ms: chosen** | 230 |
+| With 8, and at least 0, 1, 2 or 4 round trips between a node's announcements | 232, 241, 265, 280 |
+
+Staggering alone fails because all nodes become idle at once, knowing only the best of a few early samples. The tree compares all samples over connections that are open already.
+Tasks do not prune by those values, since a `read` could then return a worse record than the cached bound.
+
+The cost is that a bound which is found in the first 250 ms of a phase reaches the other nodes up to that much later, in a job of over 64 members. With a round trip of 0.1 ms, the wait is at most 18 ms on 2,000 nodes.
+
+A second cluster of 300 machines lost 7% to 9% of its time to the hypervisor, twice as much as the first. These are single runs of 16 rounds with a prototype, and differences of 40 ms may be noise.
+
+| **Measured** | Round, ms |
+|---|---|
+| 8e0a7484, before the budget of packets | 417 |
+| With the budget, and the first two changes above | 530 |
+| And staggering | 452 |
+| And the flood, with the shorter wait; with the longer | 412; 422 |
+| The shorter, with four times the wait for a share of the scatter | 458 |
+| That without further steal attempts after a success | 550 |
+| That with steals only when all workers are idle; with both, and one request at a time | 482; 448 |
+
+**The goal of 250 ms on 500 machines is missed.** R109 has only recovered what the run with the budget had lost. In two of six traced rounds the home still received 500 to 800 bundles. The prototype released all of a node's calls
+at its deadline, and the final version holds the superseded ones, but that has not run on those machines in a trial.
+
+Stalls stand in the way. The median node is out of tasks after 150 ms, the last after 230 to 460, and chains of commits that wait for a stalled backup add up to 100 ms. A round waits for every node
+three times: for its tasks, for its acknowledgements as a backup, and in the wave, where one late node cost 30 to 90 ms. A node is also sent 6 to 10 transfers, where the simulator has 2 to 3, and most hold a few milliseconds of work.
+
 ## What remains
 
-The goals on 200 machines are 40 ms for an empty round and 183 ms for one with work. Both are missed.
+These figures precede the previous section. The goals on 200 machines are 40 ms for an empty round and 183 ms for one with work. Both are missed.
 
 | Part of the 247 ms | Milliseconds | Idea |
 |---|---|---|
