@@ -35,7 +35,15 @@ it may be a solver. Arrays are kept as hashes, so a cached table does not double
 Instances in such a value cannot be references, since two workers may compute different ones. They travel by value, and equal the receiver's instance with the same plain attributes. A path of indices was rejected,
 because `list({Site(i) for ...})` has another order in each process.
 
-A memo in a `cached_property` was free before, and now makes its owner a copy, like a memo in an attribute. Nothing tells it from a board.
+Those snapshots serve the check of set-up code. They do not decide whether a task gets a copy of the owner:
+
+| Option for a changed cached value | Outcome |
+|---|---|
+| It changes its owner, so children get copies | Built in 023eaf64, and undone. A board was right, but [a view gave 0 for 256, a wrapped solver failed the job, and a table of 40 MB took 40 s for 3 s](bugs/python-cached-scratch-is-copied.md). |
+| The same, except for values that hold a resource or start as an empty dict | Tried as a patch. It fixed the solvers, but neither the view nor the table. |
+| **It is no change, as in 0.4.0** | Chosen, since the documentation recommends a `cached_property` for such objects. [A board in one gives a wrong answer](bugs/python-cached-value-is-shared.md). |
+
+**A wrong guess** was that only a memo would be mistaken for a board, and that its copy would cost only time.
 
 ## State inside native libraries: open
 

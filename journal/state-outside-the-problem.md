@@ -40,6 +40,9 @@ With rounds, the first bag of a round makes it. A late bag of an earlier round m
 
 A `thread_local` variable needs a call on each worker, and a shared one forbids that. So a program that has any is scanned in its first call.
 
+**Wrong guesses.** The first version took every change of a `thread_local` variable for a table, and [refused or serialized a helper with scratch memory](bugs/make-root-with-scratch-is-refused.md).
+It also called `make_root` before the fork of the worker processes, which [then shared a solver's scratch file](bugs/make-root-runs-before-the-fork.md). With `is_thread_safe = false`, the call is therefore no part of the construction.
+
 ## Generators of the C library
 
 | Option | Outcome |

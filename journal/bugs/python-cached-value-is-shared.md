@@ -1,9 +1,9 @@
-# Children shared the changed value of a `cached_property`
+# Children share the changed value of a `cached_property` (open)
 
-Found by a model that wrote a materials scientist's scripts for e1c5197e.
+Found by a model that wrote a materials scientist's scripts for e1c5197e. Release 0.4.0 has it too.
 
-- **Symptom.** 0 for 64, when tasks changed the array of a `cached_property`.
-- **Cause.** Any value of such a property counted as no change.
-- **Fix.** A worker takes a snapshot of the value when it is computed. A frozen dataclass of the search with such a property counts as mutable.
-- **Cost.** A task that holds the owner compares the value at each spawn, and a memo in a `cached_property` now makes its owner a copy.
-- **Test.** `test_changed_value_of_a_cached_property_is_passed_by_value`, `test_object_keeps_its_identity_while_its_cached_values_are_unchanged`
+- **Symptom.** 0 for 64, when tasks change the array of a `cached_property` of an object that they hold.
+- **Cause.** A change inside such a value counts as no change of its owner.
+- **Attempt.** 023eaf64 compared the value at each spawn, and copied its owner after a change. That [broke documented programs](python-cached-scratch-is-copied.md), so efedd6af undid it.
+- **Why it is open.** A board that children need by value and scratch memory that they must share get the same writes. See [the decision](../python-every-task.md#cached-properties). A board in a plain attribute is copied.
+- **Test.** `test_changed_value_of_a_cached_property_is_passed_by_value` and `test_changed_cached_value_of_a_frozen_dataclass_is_passed_by_value` are expected failures.

@@ -49,7 +49,8 @@ py::object find_instance_dict(PyObject* instance);
 
 const Layout& get_layout(PyObject* object);
 
-/// Treats a frozen instance with a `cached_property` as mutable, like its values. It must never be freed.
+/// Treats a frozen instance with a `cached_property` as mutable, so that the check of set-up code reaches its
+/// cached values. It must never be freed.
 void allow_cached_changes(PyObject* object);
 
 /// The parts of a dict are its keys and values in turn. Those of an instance are its slots, which may be

@@ -52,7 +52,7 @@ py::list list_initial_parts(py::handle object, py::handle missing);
 class ChangeCheck {
  public:
   /// Whether the object, or one that it reaches, differs from its snapshot. A `cached_property` does not
-  /// while it has the value that it first computed.
+  /// while it holds the object that it first computed, even if that has changed.
   bool is_changed(Snapshot& snapshot);
 
  private:

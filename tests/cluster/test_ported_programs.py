@@ -87,6 +87,15 @@ def test_make_root_that_sets_a_thread_local_and_a_shared_variable_is_refused(clu
     assert "appended_weights`" in process.read_stderr()
 
 
+def test_make_root_may_use_a_constant_table_and_thread_local_scratch(cluster):
+    assert_output(cluster.run_process("root-helper-search", *RUN, "--table", "--scratch"), "16\n")
+
+
+def test_worker_processes_do_not_share_the_scratch_file_of_a_solver_in_make_root(cluster, monkeypatch):
+    monkeypatch.setenv("NOT_THREAD_SAFE", "1")
+    assert_output(cluster.run_process("root-helper-search", "run", "--workers", 2, "--solver"), "16\n")
+
+
 @pytest.mark.parametrize("command", [["sequential"], ["check"], ["node", "--job-dir", "job"]])
 def test_every_command_names_the_variable_of_a_parser(cluster, command):
     process = cluster.run_process(PROGRAM, *command, 4, "--storage", write_file(cluster, "storage", "scalar"))

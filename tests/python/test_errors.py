@@ -7,6 +7,7 @@ import sys
 import threading
 import traceback
 
+import numpy
 import pytest
 
 import lifeline
@@ -184,3 +185,14 @@ def test_exception_with_its_own_parameters_reaches_the_caller(error_type, argume
         lifeline.run(Calls(raise_error), workers=1, compare_with_caller=False)
     expected = error_type(*arguments)
     assert (str(raised.value), vars(raised.value)) == (str(expected), vars(expected))
+
+
+def test_exception_with_slots_reaches_the_caller():
+    def sum_missing_axis(*arguments):
+        numpy.zeros(3).sum(axis=2)
+
+    with pytest.raises(IndexError) as expected:
+        sum_missing_axis()
+    with pytest.raises(expected.type) as raised:
+        lifeline.run(Calls(sum_missing_axis), workers=1, compare_with_caller=False)
+    assert (str(raised.value), raised.value.axis) == (str(expected.value), 2)

@@ -4,8 +4,10 @@ import collections
 import dataclasses
 import enum
 import functools
+import sqlite3
 import threading
 import time
+import types
 
 import numpy
 import pytest
@@ -159,13 +161,117 @@ class Magnetizations(lifeline.Search):
         cell.spins[site] = 0
 
 
+def assert_magnetization_promise(cell):
+    total = lifeline.run(Magnetizations(cell), workers=1).result
+    assert_promise(total == 64, f"the sum is {total}", total == 0)
+
+
+@mark_known_issue("a change inside the value of a cached_property is not noticed", is_deterministic=True)
 @pytest.mark.parametrize("make_spins", [list, numpy.array, collections.deque])
 def test_changed_value_of_a_cached_property_is_passed_by_value(make_spins):
-    assert lifeline.run(Magnetizations(Cell(make_spins)), workers=2).result == 64
+    cell = Cell(make_spins)
+    if not HAS_TRIGGER:
+        cell = types.SimpleNamespace(spins=make_spins([0] * 4))
+    assert_magnetization_promise(cell)
 
 
+@mark_known_issue("a change inside the value of a cached_property is not noticed", is_deterministic=True)
 def test_changed_cached_value_of_a_frozen_dataclass_is_passed_by_value():
-    assert lifeline.run(Magnetizations(FrozenCell()), workers=2).result == 64
+    assert_magnetization_promise(FrozenCell() if HAS_TRIGGER else types.SimpleNamespace(spins=[0] * 4))
+
+
+@pytest.mark.parametrize("cell", [Cell(numpy.array), FrozenCell()], ids=["mutable", "frozen"])
+def test_root_that_changes_a_cached_value_is_refused(cell):
+    class Changing(Magnetizations):
+        def make_root(self):
+            self.cell.spins[0] = 1
+            return 0
+
+        def execute(self, task, context):
+            context.add(int(self.cell.spins[0]))
+
+    with pytest.raises(lifeline.InputError, match="`make_root` has changed `spins`"):
+        lifeline.run(Changing(cell), workers=1, compare_with_caller=False)
+
+
+class ViewModel:
+    spins = functools.cached_property(lambda self: numpy.zeros(8))
+    lattice = functools.cached_property(lambda self: self.spins.reshape(2, 4))
+
+    def compute_weight(self, height):
+        self.spins[0] = height + 1
+        return int(self.lattice[0, 0] == height + 1)
+
+
+class Solver:
+    def __init__(self):
+        self.connection, self.call_count = sqlite3.connect(":memory:"), 0
+
+    def solve(self):
+        self.call_count += 1
+        return self.connection.execute("select 1").fetchone()[0]
+
+
+class SolverModel:
+    solver = functools.cached_property(lambda self: Solver())
+
+    def compute_weight(self, height):
+        return self.solver.solve()
+
+
+class SolverPoolModel:
+    solvers = functools.cached_property(lambda self: collections.defaultdict(Solver))
+
+    def compute_weight(self, height):
+        return self.solvers[height].solve()
+
+
+@pytest.mark.parametrize("model_type", [ViewModel, SolverModel, SolverPoolModel])
+def test_task_may_hold_a_model_with_cached_scratch_memory_or_a_cached_solver(model_type):
+    class Leaves(lifeline.Search):
+        def __init__(self):
+            self.model = model_type()
+
+        def make_root(self):
+            return 8, self.model
+
+        def execute(self, task, context):
+            lifeline.MinimumRecord("best").get_cached_bound(context)  # The comparison skips such tasks.
+            height, model = task
+            weight = model.compute_weight(height)
+            if height == 0:
+                return context.add(weight)
+            for _ in range(2):
+                context.spawn((height - 1, model))
+
+    assert lifeline.run(Leaves(), workers=2).result == 256
+
+
+@mark_known_issue("the caller's code is matched with the search by attribute names", is_deterministic=True)
+def test_lazy_attribute_may_have_a_name_that_the_caller_reads():
+    class LazyTable(lifeline.Search):
+        def __init__(self):
+            self.table = None
+
+        def make_root(self):
+            return 300_000
+
+        def execute(self, remaining_count, context):
+            if remaining_count > 0:
+                return context.spawn(remaining_count - 1)
+            self.table = self.table or [1] * 10
+            context.add(self.table[0])
+
+    def run_and_read_table():
+        return types.SimpleNamespace(table=lifeline.run(LazyTable(), workers=1).result).table
+
+    def run_only():
+        return lifeline.run(LazyTable(), workers=1).result
+
+    try:
+        assert (run_and_read_table() if HAS_TRIGGER else run_only()) == 1
+    except lifeline.InputError as error:
+        assert_promise(False, str(error), "`table`" in str(error))
 
 
 def test_object_keeps_its_identity_while_its_cached_values_are_unchanged():

@@ -270,7 +270,7 @@ def test_moved_task_holds_the_unchanged_objects_and_functions(tmp_path):
 
             def execute(self, task, context):
                 depth, values = task
-                values[0].cache.get(depth)
+                values[0].cache[depth] = 1
                 context.add([[int(left is not right) for left, right in zip(values, self.list_objects())]])
                 if pathlib.Path("/proc/self/comm").read_text().strip() == "lifeline-worker":
                     directory = pathlib.Path(model.__file__).parent

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 
+import pytest
 from known_issue import HAS_TRIGGER, assert_exit_promise, assert_promise, mark_known_issue
 from limit_job import read_printed_result, select_limit_search
 
@@ -137,3 +138,24 @@ def test_status_names_the_saved_work_after_a_kill_of_all_nodes(cluster, search, 
     output = status.read_stdout() + status.read_stderr()
     is_known = status.get_exit_code() == 1 and "no member of the job answers" in output
     assert_promise("snapshot" in output, output, is_known)
+
+
+@mark_known_issue("a write of a task does not show whether its value depends on the instance", True)
+@pytest.mark.parametrize(("option", "variable"), [("--scratch", "::scratch`"), ("--table", "::table`")])
+def test_instances_may_use_scratch_memory_and_constant_tables(cluster, option, variable):
+    (cluster.directory / "instances.txt").write_text(f"{option if HAS_TRIGGER else '--random-root'}\n" * 2)
+    command = ["root-helper-search", "run", "--workers", 1, "--json", "--instances", "instances.txt"]
+    process = cluster.run_process(*command)
+    exit_code, stderr = process.wait_for_exit(), process.read_stderr()
+    is_known = exit_code == 1 and variable in stderr and "has changed in a task" in stderr
+    assert_promise(exit_code == 0, stderr, is_known)
+    assert [line["result"] for line in read_printed_result(process)["instances"]] == [16, 16]
+
+
+@mark_known_issue("a call of `rand` does not show whether the result depends on its value", True)
+def test_validate_and_make_root_may_both_call_rand(cluster):
+    arguments = ["--random-root", "--random-input"] if HAS_TRIGGER else ["--random-root"]
+    process = cluster.run_process("root-helper-search", "run", "--workers", 1, *arguments)
+    exit_code, stderr = process.get_exit_code(), process.read_stderr()
+    assert_promise(exit_code == 0, stderr, exit_code == 2 and "`make_root` calls `rand`" in stderr)
+    assert process.read_stdout() == "16\n"

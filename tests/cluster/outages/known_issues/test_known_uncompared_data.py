@@ -69,3 +69,10 @@ def test_stripped_program_gets_its_variables_or_is_refused(cluster, monkeypatch,
     process = cluster.run_process(program, "run", "--workers", 1, 4, *arguments)
     if "has changed in a parser" not in process.read_stderr():
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
+
+
+@mark_known_issue("only `is_thread_safe = false` defers `make_root` to the workers", is_deterministic=True)
+def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(cluster, monkeypatch):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES" if HAS_TRIGGER else "NOT_THREAD_SAFE", "1")
+    output = cluster.run_process("root-helper-search", "run", "--workers", 2, "--solver").read_stdout()
+    assert_promise(output == "16\n", output, output == "0\n")

@@ -1,0 +1,88 @@
+// Counts 16 leaves. `make_root` and the tasks call one helper function, whose state outside the search does
+// not depend on the problem. The variable NOT_THREAD_SAFE selects `is_thread_safe = false`.
+#include <unistd.h>
+
+#include <cstdlib>
+#include <lifeline/lifeline.hpp>
+#include <string>
+#include <vector>
+
+namespace {
+
+constexpr int root_height = 4;
+
+std::string make_scratch_path() {
+  return "solver-" + std::to_string(::getpid());
+}
+
+/// Stands for a solver that names its scratch file in its first call. Returns 0 if another process named it.
+long run_solver() {
+  static const std::string scratch_path = make_scratch_path();
+  return scratch_path == make_scratch_path() ? 1 : 0;
+}
+
+template <bool IsThreadSafe>
+struct Leaves {
+  static constexpr bool is_thread_safe = IsThreadSafe;
+
+  using Task = int;  ///< The height of the subtree.
+  using Result = long;
+
+  bool has_solver = false;
+  bool has_table = false;
+  bool has_scratch = false;
+  bool has_random_input = false;
+  bool has_random_root = false;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add_flag("--solver", "The helper calls a solver with a scratch file", has_solver);
+    arguments.add_flag("--table", "The helper has a constant table", has_table);
+    arguments.add_flag("--scratch", "The helper has thread_local scratch memory", has_scratch);
+    arguments.add_flag("--random-input", "`validate` calls `rand`", has_random_input);
+    arguments.add_flag("--random-root", "`make_root` calls `rand`", has_random_root);
+  }
+
+  void validate() const {
+    if (has_random_input) {
+      std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    }
+  }
+
+  /// Returns 1.
+  [[nodiscard]] long compute_weight() const {
+    long weight = has_solver ? run_solver() : 1;
+    if (has_table) {
+      static const std::vector<long> table(64, 1);
+      weight *= table.back();
+    }
+    if (has_scratch) {
+      thread_local std::vector<long> scratch;
+      scratch.assign(64, 1);
+      weight *= scratch.back();
+    }
+    return weight;
+  }
+
+  [[nodiscard]] Task make_root() const {
+    if (has_random_root) {
+      std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    }
+    return root_height * static_cast<int>(compute_weight());
+  }
+
+  void execute(Task task, lifeline::Context<Leaves>& context) const {
+    if (task == 0) {
+      return context.add(compute_weight());
+    }
+    context.spawn(task - 1);
+    context.spawn(task - 1);
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const bool is_thread_safe = std::getenv("NOT_THREAD_SAFE") == nullptr;  // NOLINT(concurrency-mt-unsafe)
+  return is_thread_safe ? lifeline::run_main<Leaves<true>>(argc, argv)
+                        : lifeline::run_main<Leaves<false>>(argc, argv);
+}
