@@ -71,7 +71,7 @@ Requests earn an eighth of the copied bytes, so the copy of a large shard slows 
 ## One move at a time
 
 `hand_over_shard` dropped a leaver only from a shard without a learner, and moves for balance kept adding learners. Now a leaver goes once enough replicas stay, and a shard that has a learner or a leaver keeps its owner (R59).
-On 32 nodes with 0.04 CPUs each and the earlier flow control, that alone took the late leavers from 35 and 32 of 56 to 16. The rest waited for copies.
+On 32 nodes with 0.04 CPUs each and the earlier flow control, 16 of 56 leavers were late in one run, against 35, 32 and 10 before. The first delayed ones in the log waited for copies.
 
 An owner that keeps a moving shard above its share gives it up later, which displaces others. Beside members without memory, where all others exceed their shares, one primary then changed 17 times (**simulated**, seed 296).
 A shard now stays with its owner if no member has room in its share and the best is not much less loaded. The coordinator also applies new sizes only four times per lease, unless the plan places shards anyway.

@@ -18,12 +18,14 @@ and only while the pools hold 64 KiB for each member.
 
 | | Equal shares, a change every 10 s | With shares, a change every 5 s |
 |---|---|---|
-| The coordinator's round trip under load | Up to 2 s | Up to about 0.23 s |
-| Longest time without a view while leavers waited | 9 s | About 2 s |
+| The coordinator's round trip under load | Up to 2 s | Up to 0.23 s |
+| Longest time without a view while leavers waited | 4.4 s | 1.1 s |
+| Evictions of nodes without a fault | 3 | 3 |
 | Result | None in 75 s | Exact, after 52 s |
 | Leavers that were late | 57 had not left after 7.5 s | 7 had not left after 7.5 s, and 1 of 373 was killed |
 
-In the first run, another voter twice took the role over, and 25 leavers were then gone within 2 s. That is what pointed at the coordinator's host. Measurements reduced five shares in the second run, and four in a static one.
+In the first run, another voter twice took the role over, and the second time 21 of 25 leavers were gone within a second. That is what pointed at the coordinator's host. Measurements reduced five shares in the second run, and four in a static one.
+Both runs preceded the changes to hedged reads and probes, and that static run did not end within 40 s, so they give no ratio of efficiencies. The one snapshot of each run, of 230 MB through the first machine, took 34 s and 25 s.
 
 | Other option, by reasoning | Why not |
 |---|---|

@@ -9,7 +9,7 @@
 1. A shard dropped its leavers only when it had no learner, and the view that promoted a replacement often added the next learner for balance.
 2. A new owner displaced the learner of a running copy, and a new primary restarted it.
 3. A split gave the leaver a further shard to hand over.
-4. The coordinator held shards of the pool. On 300 machines its pings took 0.9 to 2 s while tasks read the table, and it decided no view for up to 11 s.
+4. The coordinator held shards of the pool. On 300 machines its pings took 0.9 to 2 s while tasks read the table, and it decided two views in 11 s.
 
 **Fix.** A leaver is dropped as soon as enough replicas stay, and a shard completes one move before it starts the next (R59). In a large job the coordinator's host holds [next to no replica](../pool-shares.md).
 
