@@ -64,7 +64,7 @@ Each row is one run on a loaded host, with the [packet budget](packet-budget.md)
 | Requests yield at the sender of any copy of a shard with fewer than two staying replicas. A copy starts only if its link has capacity. | A shard was lost. The first pieces are small, so all 130 copies started, and queued 26 MB. None ended within 10 s. |
 | The founder's 64 shards share the throttle's 0.4 MB/s, and the planner orders the small shards of a primary with 4 MiB | A shard was lost. A view shows no size below 256 KiB, so the order came 5 s late. |
 | Instead of the planner, the sender starts about eight copies at a time, first copies first. A poll skips the requests for a congested shard. | Every shard had a second replica 1.4 s after the joins, and none was lost in two runs. The founder still needed its whole notice: a new primary that could not serve yet spent 77% of its CPU time on its waiting requests. |
-| A poll also skips the requests for a shard that does not serve (chosen) | Not measured apart. |
+| A poll also skips the requests for a shard that does not serve (chosen) | Not measured in this set-up. The heavy tests of the founder and of the readers pass, in one run each without CPU quotas. |
 
 Requests earn an eighth of the copied bytes, so the copy of a large shard slows the job's updates but does not stop them. That avoids the loss that [a full pause](flow-control.md#leavers) had.
 

@@ -45,10 +45,8 @@ Only the tests without a race or a time bound are strict. The others also pass w
 
 | Trigger and symptom | Cause | Test |
 |---|---|---|
-| Nodes leave while many workers fill or read a table whose replicas they hold. The copies are too slow for the notice, so shards can be lost, and the job restarts from its snapshot. | `FlowControl::add_sample` takes the delay of a busy network thread for a queue on the link, and keeps the least window. Small requests and hedged reads bypass it. | `test_founder_of_a_growing_table_leaves_within_its_notice` (heavy), `test_replicas_of_a_table_that_tasks_read_leave_within_their_notice` (heavy) |
-| Churn while tasks fill a table on nodes with little CPU time. Leavers miss their notice, which counts as a crash. | `hand_over_shard` keeps a leaver while its shard has any learner, and most copies queue behind the table's requests. | `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` (heavy) |
-| Nodes join and leave several times a second, with a round trip of 20 ms or more. A job without remaining tasks reports no result until the churn pauses. | Each view cancels all waves, and `get_wave_allowance` ignores the round trip. | `test_job_ends_within_5_s_while_nodes_join_and_leave` (heavy) |
-| A closure in which one node is several times slower than the others. The job runs at the node count times the rate of that node. | `balance_owners` gives each member an equal share of the keys, and a commit needs every replica. | `test_further_slow_node_does_not_slow_a_closure` (heavy) |
+| Churn while tasks fill a table on nodes with little CPU time. Leavers miss their notice, which counts as a crash. | Each leaver waits for copies of 1 to 2.5 MB, which share 0.04 CPUs with the table's requests ([details](table-load-starves-leavers.md)). | `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` (heavy) |
+| A short closure in which one node is stopped for 93% of the time, and the others for 60%. It takes twice as long as without that node. | Not traced. With CPU quotas instead of stops, the node's share is [reduced](slow-node-keeps-its-keys.md). | `test_further_slow_node_does_not_slow_a_closure` (heavy) |
 
 ## What the tests do not show
 

@@ -15,4 +15,14 @@
 
 **Cost.** The shards that are being copied when more nodes join reach those nodes one move later.
 
-**Tests.** `PoolPlacement.R59MovesForBalanceDelayNoLeaver`, `PoolShares.CoordinatorOfALargeJobHoldsNextToNoReplicaOfAPool`, and `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time`.
+**Tests.** `PoolPlacement.R59MovesForBalanceDelayNoLeaver` and `PoolShares.CoordinatorOfALargeJobHoldsNextToNoReplicaOfAPool`.
+
+**Still open.** On 300 machines, 1 of 373 leavers was killed. `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` remains an expected failure: 3 of 56 leavers were late. The tester's case with 0.04 CPUs for each node
+still had 24 late leavers of 56 and a restart, at a load average of 130. Only one of 42 delayed leavers had three staying replicas for all its shards; the others waited for copies of 1 to 2.5 MB.
+
+| Further change, one run each at a load average of 215 | Late leavers of 56 | Restarts |
+|---|---|---|
+| The probes for the exit at 95% of the notice start at 80% instead of 90% | 27 | 1 |
+| Also, requests yield to a leaver's third copies | 18 | 2, and the coordinator was evicted |
+
+The host's load makes these inconclusive, so neither was adopted.

@@ -75,7 +75,6 @@ def replace_members_by_joiners(cluster, leavers, worker_count):
     assert_leave_promise(cluster, leavers)
 
 
-@mark_known_issue("flow control takes the delay of a busy network thread for a queue on the link", False)
 def test_founder_of_a_growing_table_leaves_within_its_notice(cluster):
     cluster.program = "lifeline-table-search"
     arguments = ["--key-count", 20_000_000] if HAS_TRIGGER else ["--key-count", 64_000, "--sleep-us", 10**6]
@@ -86,7 +85,6 @@ def test_founder_of_a_growing_table_leaves_within_its_notice(cluster):
     replace_members_by_joiners(cluster, founders, worker_count=4)
 
 
-@mark_known_issue("leavers answer hedged reads without a throttle, which shrinks their copies' window", False)
 def test_replicas_of_a_table_that_tasks_read_leave_within_their_notice(cluster):
     cluster.program = "lifeline-table-search"
     key_count = 600_000
@@ -101,7 +99,7 @@ def test_replicas_of_a_table_that_tasks_read_leave_within_their_notice(cluster):
     replace_members_by_joiners(cluster, nodes, worker_count=4 if HAS_TRIGGER else 0)
 
 
-@mark_known_issue("a leaver waits for learners that it does not need, behind the table's requests", False)
+@mark_known_issue("the copies of megabytes share little CPU time with the table's requests", False)
 def test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time(cluster):
     node_count = 32
     cpus = sorted(os.sched_getaffinity(0))[:2]
@@ -129,7 +127,7 @@ def test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time(cluste
     assert_leave_promise(cluster, leavers)
 
 
-@mark_known_issue("each member gets an equal share of the keys, whatever its speed", False)
+@mark_known_issue("a node that is stopped for most of the time still limits a short closure", False)
 def test_further_slow_node_does_not_slow_a_closure(cluster):
     cluster.program = "closure-benchmark"
     state_count = 20_000_000
@@ -164,7 +162,6 @@ class DelayingNetwork(ProxyNetwork):
                 await writer.drain()
 
 
-@mark_known_issue("each view cancels the termination wave, whatever the round trip", False)
 def test_job_ends_within_5_s_while_nodes_join_and_leave(cluster, search):
     """The delay stands for the deeper tree and the queues of a large cluster."""
     search.task_count = 200
