@@ -73,9 +73,23 @@ so compare only within a column.
 | Short chains and delayed deliveries with `--workers 1` | 63.8%; 632 | |
 | Short chains with `--replicas 1` | 70.6%; 380 | |
 
-The simulator had put the last two kept changes at a loss of 3 and 5 points, in single runs. It omits TCP's own acknowledgements, and so favors policies with more packets.
+The simulator had put the last two kept changes at a loss of 3 and 5 points, in single runs. A likely reason is that it omits TCP's own acknowledgements, and so favors policies with more packets.
+
+## Other searches
+
+| The rule for chains alone, **simulated**, one run each | Before | After |
+|---|---|---|
+| T3 on 48 nodes with 4 cores, with stalls | 54.6% | 69.5% |
+| The same without stalls | 83.8% | 83.2% |
+| A round of 55 ms on 100 nodes; with `--irregular` | 221 ms; 309 ms | 215 ms; 309 ms |
+
+With all changes and those to flow control, `--binomial-tree 2000 0.1996 5 1` on 96 one-core nodes went from 35% to 50%, and with 32 workers on the core from 31% to 36% (**simulated**).
+There an idle worker takes every chunk, so a node with fewer than 32 tasks has none to give.
+
+**Measured** on one loaded host, alternately: `flow-shop 30` as 4 × 2 ran a median of 19.7 million tasks before and 19.3 after (21 runs each). With 100 tasks of 10 MB, all initial nodes were busy after 0.68 to 0.73 s before, and 0.64 to 0.68 s after.
+T3L as 4 × 2 took 0.24 to 0.30 s and 0.25 to 0.28 s. T3XXL as 6 × 1 took 6.0 to 7.0 s and 6.5 to 7.1 s, and its workers waited for under 1% of the time in both.
 
 ## What stands in the way
 
 The goal of 90 s needs 68% for the whole run. The first 18 s on 300 machines are easier than that, with 48% against 42% before, and even without replication they reach only 71%. The packets take a quarter of these machines,
-and each variant that sent fewer was idle for longer instead. Only commits that are independent of steals would remove half of the packets, and they make one crash roll back every node.
+and each variant that sent fewer was idle for longer instead. Of the options above, only commits that are independent of steals would remove half of the packets, and they make one crash roll back every node.
