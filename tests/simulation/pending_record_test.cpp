@@ -63,8 +63,8 @@ TEST_P(PendingRecords, WorseProposalsAreNotSentToTheHome) {
     propose_value(process, ++value);
   }
   get_cluster().run_for(1s);
-  // A node that runs out of tasks sends its update at once, possibly before it knows a better one.
-  EXPECT_LT(senders->size(), proposers.size() / 2);
+  senders->erase(proposers.back()->get_id());
+  EXPECT_EQ(senders->size(), 0U);
   EXPECT_EQ(record.get_cached_bound(proposers.front()->get_objects()), value);
   EXPECT_EQ(read_value(*root), value);
   EXPECT_EQ(finish_run(), RunStatus::finished);
