@@ -12,13 +12,16 @@
 
 namespace lifeline::detail {
 
+/// Clang cannot default-construct a nested type with member initializers while its class is incomplete.
+struct LoadQuery {
+  std::uint8_t unused = 0;
+};
+
 /// Lowers Member::pool_share for members whose CPUs limit the whole job. While the pools hold much data, the
 /// coordinator collects the loads of all members with waves. See journal/pool-shares.md.
 class ShareBalancer {
  public:
-  struct Query {
-    std::uint8_t unused = 0;
-  };
+  using Query = LoadQuery;
   using Summary = std::vector<MemberLoad>;
   static constexpr MessageType request_type = MessageType::load_wave_request;
   static constexpr MessageType reply_type = MessageType::load_wave_reply;

@@ -29,15 +29,18 @@ class TimelineObserver {
   [[nodiscard]] virtual SharedBytes get_stored_result() const { return {}; }
 };
 
+/// Clang cannot default-construct a nested type with member initializers while its class is incomplete.
+struct TimelineQuery {
+  std::optional<TimelineSample> previous_sample;
+  ShardId next_shard_id = root_shard;  ///< Of the view in which the wave starts.
+};
+
 /// Samples the run with waves over the aggregation tree, which cost each node O(log N) messages. One node
 /// starts them: after each change of the membership, and on a timer that slows down as the run gets older.
 /// A wave outlives views, and is repeated only if it has missed a task shard or counted one twice.
 class TimelineSampler {
  public:
-  struct Query {
-    std::optional<TimelineSample> previous_sample;
-    ShardId next_shard_id = root_shard;  ///< Of the view in which the wave starts.
-  };
+  using Query = TimelineQuery;
   struct Summary {
     ClusterTotals totals;
     std::uint64_t shard_hash = 0;  ///< The sum over the counted task shards below `next_shard_id`.
