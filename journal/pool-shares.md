@@ -34,4 +34,4 @@ Both runs preceded the changes to hedged reads and probes, and that static run d
 | Raise a share when the node's load falls | Its workers fill the time that the pools leave, so the load does not fall. |
 | Spare all seven voters | A majority of them answers in time anyway. |
 
-**Limits.** A slow link reduces no share. Nothing changes while most members are busy, also if one is three times slower. Each reduction and restoration moves shards.
+**Limits.** A slow link reduces no share. Neither does a slow CPU [while the partitions are small](bugs/small-partitions-hide-a-slow-node.md). Nothing changes while most members are busy, also if one is three times slower. Each reduction and restoration moves shards.
