@@ -164,12 +164,13 @@ extern "C" {
 
 #ifdef __x86_64__
 /// Signal handlers and locks call this, so it cannot look up the original. Like that, it reads six arguments.
-[[gnu::weak, gnu::no_sanitize_address]] long syscall(long number, ...) noexcept {
+/// A sanitizer's runtime reaches it through mmap() before instrumented code can run, such as std::array's.
+[[gnu::weak, gnu::no_sanitize("address", "thread")]] long syscall(long number, ...) noexcept {
   constexpr long max_error_number = 4095;
   if (number == SYS_exit_group || number == SYS_exit || number == SYS_execve || number == SYS_execveat) {
     on_exit_call("syscall");
   }
-  std::array<long, 6> arguments{};
+  long arguments[6];  // NOLINT(*-avoid-c-arrays)
   std::va_list list;
   va_start(list, number);
   for (long& argument : arguments) {
