@@ -171,6 +171,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Measurements up to release 0.4.0](measurements.md)
 - [Every kind of search on 1,000 machines](thousand-machines.md)
 - [Where the time goes on 500 machines](where-the-time-goes.md)
+- [Where the time goes on 500 slower machines, after the fixes](where-the-time-goes-2.md)
 
 ## The project
 

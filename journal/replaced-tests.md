@@ -357,3 +357,48 @@ A second model that wrote none of them read these.
 Two races of tests were removed afterwards, without that check: the job of `test_joiner_returns_to_its_seeds_when_all_members_that_it_knows_crash` could end before the test saw its members,
 and another process could take a port in `test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run`.
 `test_work_survives_the_replacement_of_all_members_during_make_search` now also accepts a member that has left before the writer noticed its signal. That is not independently checked either.
+
+## Changes since 8e0a7484
+
+Two models that did not write these changes checked them. Tests that only moved, gained cases or lost the mark of a fixed issue keep their workloads and limits.
+
+### Looser without a good reason
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Cluster.assert_finished` | In sanitizer builds, the result may come 25 s after the last task, instead of 5 s. | It also applies to ASan, but was measured only under TSan, where a result of 5 MB takes 2.2 s of CPU time instead of 0.1 s. Release builds keep 5 s. |
+| `HandoverOrder.R52Founder...`, which is new | It missed its guessed time (10 s against 8, simulated), and now asserts only the order of the copies. | It fails without the fix, but nothing bounds the time for which a shard has one replica. |
+
+### Weaker by design
+
+| Test | Change |
+|---|---|
+| `test_value_of_a_table_changes_no_object_of_the_search` | It passes `compare_with_caller=False`, since the identity check refuses its `is`. That refusal is a known issue. |
+| `test_late_task_that_needs_the_identity_of_a_changed_object_is_refused` | It requires a refusal. The expected failure that it replaces required the identity. |
+| `test_long_top_k_list_is_exact` | It has 300,000 items, and no longer a ratio of CPU times. |
+| `test_instances_may_declare_that_their_tables_are_constant` | Its program declares `ignore_task_writes` instead of `std::tie()`. |
+
+### Justified
+
+| Test | Change and reason |
+|---|---|
+| `test_repeated_crash_outside_of_a_task_fails_the_job` | Exactly 3 crashes instead of 3 to 9, since the cause is fixed |
+| `test_job_with_a_lost_shard_restarts_while_its_members_are_replaced` | 2 recovery timeouts again, instead of 5 |
+| `test_kill_at_each_step_of_a_publication` | It runs further jobs until all four kills have occurred. A loaded host had ended the job after two. |
+| `test_bound_is_valid_and_monotonic_under_crashes_and_leaves` | The tree's leaves are 15 times slower until both faults have occurred. The job could end first. |
+| `test_suspended_job_shows_the_incumbent_of_its_snapshot` | It runs until four suspensions have had an incumbent, and one without must have no leaf. The time limit could expire before the first leaf. |
+| Timeouts that only detect hangs | In sanitizer builds, 900 s instead of 120 s for unit tests, and 180 s instead of 60 s for `DEFAULT_TIMEOUT_S`. Simulations get 1,800 s instead of 600 s. The old ones expired at loads of 90 to 110. |
+| `LargeJob.StalledProposalsCauseNoPingsToTheirHome` | The replicas of shards whose primary is the home may ping it, as R282 now intends. That is 3 of 16 nodes; the first change excused up to 9. |
+| `PendingRecords.WorseProposalsAreNotSentToTheHome`, which is new | It allowed 3 of 8 senders for one untraced second sender. After the review it allows only the winner again. |
+| `BulkTraffic.KeysForAHotSpotArePaced`, `BurstsOfOneStallRaiseThePacingIntervalOnce` | Deleted with the pacing timer, and replaced by `HotSpotGetsOneBurstForEachAcknowledgement`. `run_round_trips` now polls while time passes, since time without a poll counts as the thread's own delay. |
+| Seed 3 of `PartialPartition.R149ShardsServeWhileTwoRacksLackTheirLink` | It accepts its known delay of 8 to 9 s without requiring it. The timing has shifted, and the issue is not fixed. |
+| `PartialPartition.AllNodesLeaveBesideARelayOnSlowLinks` | The known symptom also accepts an evicted leaver that has returned without a replica (R152). |
+| `test_best_first_order_runs_at_full_speed_in_worker_processes` | 9 marks instead of 7, and no run with threads is subtracted. With 3,600 tasks, the fixed cost of processes was near the limit. |
+| `test_stripped_executable_requires_the_declaration` | It asserted the bug. `test_stripped_skeleton_without_derived_data_runs` and `test_stripped_executable_that_sets_a_variable_requires_the_declaration` replace it. |
+| The samples `version-5*` | Recorded again, since the fingerprint changed. The format is unreleased. |
+| `PairError` in `test_errors.py`; the generator's `numpy_error_mode` | The class got a faulty `__reduce__`, since the old one can now be restored. The mode must now give the exact result instead of a refusal. |
+| `test_moved_task_holds_the_unchanged_objects_and_functions` | It lost its write to a cached value, which hid a regression. The write is restored. |
+| `test_changed_value_of_a_cached_property_is_passed_by_value`, and its form with a frozen dataclass | Strict expected failures again, since their fix was undone |
+| `test_founder_of_a_growing_table...`, `test_replicas_of_a_table_that_tasks_read...`, `test_job_ends_within_5_s...` | These heavy tests lost their marks after one passing run each. |
+
+`PoolShare.SaturatedMemberGivesUpMostOfItsPartitions` changed after that review, and has had none. With the same workload, seeds and limits, seed 1 is now [an expected failure](bugs/small-partitions-hide-a-slow-node.md).
