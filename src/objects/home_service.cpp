@@ -18,6 +18,10 @@ constexpr std::size_t max_held_byte_count = std::size_t{16} << 20U;
 /// This many expiry intervals outlast the replacement of a silent primary.
 constexpr int max_failed_interval_count = 4 / expiry_interval_lease_count;
 
+/// R107: smaller requests are exempt from the limits that follow the node's memory.
+constexpr std::size_t min_large_request_bytes = 4096;
+constexpr std::uint64_t queued_bytes_per_uncommitted_byte = 4;
+
 std::size_t get_size(const ObjectRequest& request) {
   return 1024 + request.operations.size();
 }
@@ -79,6 +83,45 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
   return encode(request);
 }
 
+/// An uncommitted update also occupies memory in the messages to the backups, its result and its reply.
+std::uint64_t get_uncommitted_limit(const MemberContext& context) {
+  constexpr std::uint64_t limit_divisor = 32;
+  constexpr std::uint64_t min_limit_bytes = std::uint64_t{4} << 20U;
+  const Member* self = context.get_view().find_member(context.get_self());
+  const std::uint64_t memory_bytes = self != nullptr ? self->process.memory_limit_bytes : 0;
+  return std::max(memory_bytes / limit_divisor, min_limit_bytes);
+}
+
+/// Returns the size of the queue from which `request` is dropped. R140: `held_byte_count` displaces nothing.
+std::uint64_t get_queue_limit(const MemberContext& context, const ObjectRequest& request,
+                              std::uint64_t held_byte_count) {
+  if (request.operations.size() < min_large_request_bytes) {
+    return max_request_byte_count;
+  }
+  return std::min<std::uint64_t>(
+      (get_uncommitted_limit(context) * queued_bytes_per_uncommitted_byte) + held_byte_count,
+      max_request_byte_count);
+}
+
+std::uint64_t count_uncommitted_bytes(const Primary& primary) {
+  const Replica& replica = primary.get_replica();
+  return replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index());
+}
+
+/// R107: whether the update `request` must wait for a commit of `primary`. It never waits for another shard,
+/// whose backup may be silent.
+bool awaits_commit(const MemberContext& context, const Replication& replication, const Primary& primary,
+                   const ObjectRequest& request) {
+  if (request.operations.size() < min_large_request_bytes || count_uncommitted_bytes(primary) == 0) {
+    return false;
+  }
+  std::uint64_t byte_count = 0;
+  for (const Primary* other : replication.get_primaries(ShardKind::objects)) {
+    byte_count += count_uncommitted_bytes(*other);
+  }
+  return byte_count > get_uncommitted_limit(context);
+}
+
 }  // namespace
 
 // R78, R79, R214: no snapshot could save the effect of a client's request, or none before its holders exit.
@@ -92,7 +135,8 @@ void HomeService::on_view() {
 void HomeService::on_request(Requester requester, ObjectRequest request) {
   const bool is_permitted = !requester.is_monitor || !is_command(request);
   const std::optional<RequestProperties> properties = inspect_request(request);
-  if (!is_permitted || !properties || request_byte_count_ >= max_request_byte_count ||
+  if (!is_permitted || !properties ||
+      request_byte_count_ >= get_queue_limit(context_, request, held_byte_count_) ||
       pacer_.is_backlogged(request_byte_count_, request.operations.size(), context_.get_time())) {
     messenger_.count_rejection();
     return;
@@ -171,7 +215,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
       return false;
     }
     const bool is_update = request.kind == ObjectRequest::Kind::in_session;
-    const bool is_paced = is_update && !context_.is_due(pacer_.get_resume_time());
+    const bool is_paced = is_update && (!context_.is_due(pacer_.get_resume_time()) ||
+                                        awaits_commit(context_, replication_, *primary, request));
     std::optional<std::vector<std::uint32_t>> failed_indices =
         is_paced ? std::nullopt : poll_trial(*primary, queued);
     if (!failed_indices) {

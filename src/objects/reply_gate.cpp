@@ -2,8 +2,9 @@
 // snapshot can start, so the replies would wait in memory.
 //
 // R107: A node with over twice its share of the object replicas, or a founder that is alone in its first 3 s,
-// executes updates at a sixteenth of its memory limit per second. Without it, a table outgrows the founder
-// before its shards have moved.
+// executes updates at a sixteenth of its memory limit per second. Every node queues large requests only up to
+// an eighth of that limit. While its uncommitted updates exceed a 32nd of it, a large update waits for the
+// earlier ones of its shard. Without it, a table outgrows the founder before its shards have moved.
 //
 // R140: While clients must wait, a node keeps 16 MiB of their requests. They repeat the others, which regain
 // their position in the queue. Without it, their requests displace those of tasks; clients whose requests
