@@ -118,3 +118,18 @@ All 500 machines stored the same result in each finished run, and none differed 
 
 **Not checked:** `trillion-tasks` and `deep-tree` have no answer. No independent search showed that the 20 schedules are the 20 best.
 Times come from each machine's own clock, whose offsets were not measured. In both static bushy trees and the first `best-first`, the last task's time is up to 0.03 s after the earliest `finished` event of another machine.
+
+## One host
+
+`benchmarks/main_job.sh` on an idle machine with 32 cores, in seconds: three runs each, alternately. Every answer was exact.
+
+| Case | 0.4.0 | de1eeffa |
+|---|---|---|
+| `total` | 69.4, 64.7, 61.2 | 71.0, 61.7, 59.6 |
+| `T3L 16x1` | 0.42, 0.37, 0.35 | 0.45, 0.39, 0.35 |
+| `deep_tree_15us` | 4.00, 3.97, 3.98 | 4.00, 3.97, 3.95 |
+| `table_search` | 8.13, 7.92, 7.93 | 8.39, 8.15, 7.94 |
+| `many_rounds` | 3.67, 3.34, 3.57 | 3.99, 3.74, 3.68 |
+| `branch_and_bound` | 0.58, 0.52, 0.46 | 0.60, 0.51, 0.51 |
+
+`many_rounds` was slower in each pair, by 3% to 12%. So the tie that [a loaded host showed](round-latency.md) does not hold on an idle one, and part of the loss since 0.4.0 is untraced.
