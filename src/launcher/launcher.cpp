@@ -571,10 +571,12 @@ LaunchOutcome launch_nodes_beside_job(LauncherSettings settings, const JobDirect
 }
 
 /// True if a run has been suspended between the two states. An earlier end says nothing about later nodes.
-/// A run without contacts never had a member, so its end records the failure of its founder.
+/// A run without contacts never had a member, so its end records the failure of its founder. Those of a
+/// FounderHeartbeat have no lease, and do not count.
 bool has_new_suspension(const DirectoryState& initial_state, const DirectoryState& state) {
   const bool is_end_new = !initial_state.run_end || state.run_number > initial_state.run_number;
-  return is_end_new && state.contacts && state.run_end && state.run_end->kind != RunEndKind::restarting;
+  const bool has_had_member = state.contacts && state.contacts->lease_ms != 0;
+  return is_end_new && has_had_member && state.run_end && state.run_end->kind != RunEndKind::restarting;
 }
 
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {

@@ -8,7 +8,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from processes import BIN_DIRECTORY
+from processes import BIN_DIRECTORY, wait_until
 from saved_job import LEAF_COUNT, PROGRAM, SEARCH_ARGUMENTS, Project, make_saved_project, read_files
 
 SEED = int(os.environ.get("LIFELINE_DAMAGE_SEED", 1))
@@ -85,6 +85,21 @@ def test_each_file_in_turn_gives_the_exact_answer_or_a_named_error(cluster, stat
             damaged_contents = None if is_missing else damage_contents(contents, generator)
             outcomes.add(check_fault(project, project.directory / name, damaged_contents))
     assert outcomes == {"exact", "error"}
+
+
+def test_slow_refusal_of_a_damaged_file_is_no_suspension(cluster, project):
+    """A pipe delays the founder's read until the founder has written its contacts."""
+    path = project.job_directory / "run-2" / "log-index"
+    path.unlink()
+    os.mkfifo(path)
+    options = ["--nodes", 1, "--job-dir", project.job_directory, *project.get_arguments()]
+    process = cluster.start_process(PROGRAM, "run", *options)
+    wait_until((project.job_directory / "run-3" / "contacts.json").exists, "the founder's contacts")
+    pipe = os.open(path, os.O_RDWR)
+    path.unlink()
+    os.close(pipe)
+    process.assert_exit_code(1)
+    assert "suspended" not in process.read_stderr()
 
 
 def test_check_detects_a_deleted_snapshot_and_a_lost_line(project):
