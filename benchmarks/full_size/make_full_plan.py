@@ -19,13 +19,15 @@ class PlannedRun:
     command: str
     schedule: str = ""
     worker_count: int = 4
+    initial_node_count: int | None = None
 
 
 def print_plan(runs: list[PlannedRun], machine_count: int, gap_s: float) -> None:
-    """A run with churn starts on two thirds of the machines."""
+    """Without an initial_node_count, a run starts on all machines, or on two thirds if it has churn."""
     start_s = 0.0
     for run in runs:
-        node_count = machine_count * 2 // 3 if "churn" in run.schedule else machine_count
+        default_node_count = machine_count * 2 // 3 if "churn" in run.schedule else machine_count
+        node_count = run.initial_node_count or default_node_count
         options = f"--nodes {node_count} --workers {run.worker_count} --failure-domain rack{{rack}} --json"
         fields = {
             "name": run.name,
