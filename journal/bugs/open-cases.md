@@ -9,10 +9,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 
 | Trigger and symptom | Cause | Test |
 |---|---|---|
-| Eight or more worker processes of a node run equal tasks, and each is killed once. The healthy job fails with `task_crashed`. | `CrashHistory::make_key` identifies a chunk by the hash of its bytes, so equal chunks share a counter. | `test_one_kill_of_each_worker_does_not_fail_equal_tasks` |
-| A worker process gets SIGTERM and its node does not, and an instance then throws in that process. The exception fails the whole job, instead of its instance. | `InstanceBag::is_node_stopping` reads the signal flags of its own process, which stay set in a worker. | `test_exception_in_a_terminated_worker_fails_only_its_instance` |
-| An instance throws `std::bad_alloc`. The whole job fails, also after `lifeline restart`. | `format_failed_line` rethrows it as a fault of the node, and `Worker::run_assignment` then fails the job. | `test_failed_allocation_fails_only_its_instance` |
-| Tasks in worker processes block on shared objects, under a limit of memory or of process ids. Each spare thread forks a process that calls `make_worker`, so processes are killed, or the job fails. The test covers only the memory. | `WorkerThreads::start_spare_thread` counts only the memory and the threads of the node's own process. | `test_spare_worker_processes_stay_within_the_memory_limit` |
 | One task emits about 200 million solutions. One healthy node after another is evicted, and the job does not end. | `ProgressSplitter` does not stage solutions in pieces, so the network thread encodes them as one log entry. | `test_task_with_very_many_solutions_evicts_no_node` (heavy) |
 | A task spawns several tasks of about half the size limit each. One healthy node after another is evicted, and the job does not end. | In one poll, `Victim::serve_thieves` takes a chunk for every waiting thief, and each is encoded three times. | `test_several_tasks_within_the_size_limit_evict_no_node` (heavy) |
 | `spawn_unique` with a task above the size limit. Healthy nodes are evicted in turn, instead of a failure with `task_too_large`. | Only published chunks are checked, and the network threads copy a keyed record whole. | `test_keyed_task_above_the_size_limit_evicts_no_node` (heavy) |
@@ -50,7 +46,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 
 ## What the tests do not show
 
-- The failure under a limit of process ids needs a control group. It has the cause of the memory test, and no test of its own.
 - The closure test throttles its nodes with SIGSTOP instead of CPU quotas. On a loaded machine, it showed a slowdown of only 1.7, against its limit of 1.6.
 - The test of the table's readers showed its bug in one of two runs: the one that was confined to eight CPUs.
 - The tests of best-first memory and of the quadratic lists are scaled down to seconds, so they show the onset of the growth.

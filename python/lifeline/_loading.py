@@ -26,6 +26,7 @@ from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
+from ._retained_sources import RetainedSourceLoader, sources_by_digest
 from ._searches import count_parameters
 from ._settings import apply_settings
 from ._sources import describe_missing_guard, hash_file, is_excluded_module, is_user_file
@@ -133,10 +134,12 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
             loaded_files.known_paths.add(spec.origin)
             expected_path, expected_digest = self.modules[name]
             if hash_file(spec.origin) != expected_digest:
-                raise SourceMismatchError(
-                    f"the source code of the module {name} in {spec.origin} differs from that "
-                    f"of {expected_path} when the job began"
-                )
+                if spec.origin != expected_path or expected_digest not in sources_by_digest:
+                    raise SourceMismatchError(
+                        f"the source code of the module {name} in {spec.origin} differs from that "
+                        f"of {expected_path} when the job began"
+                    )
+                spec.loader = RetainedSourceLoader(name, spec.origin, sources_by_digest[expected_digest])
         elif spec.origin and os.path.isfile(spec.origin) and self.is_user_module(name, spec.origin):
             raise SourceMismatchError(
                 f"the job has no hash of the module {name} in {spec.origin}, so it could not notice an edit. "

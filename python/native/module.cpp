@@ -93,6 +93,8 @@ int run_program(const std::string& kind, std::vector<std::string> command,
   detail::get_program_command() = std::move(command);
   const ProgramPointer program = make_program(kind);
   if (detail::is_template_process()) {
+    import_attribute("lifeline._retained_sources",
+                     "retain_sources")(py::module_::import("sys").attr("argv")[py::int_(2)]);
     detail::serve_template(*detail::add_instance_support(program), {.fork_process = fork_interpreter,
                                                                     .is_forkable = prepare_forks,
                                                                     .verify_state = verify_state,

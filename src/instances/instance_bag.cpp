@@ -16,6 +16,7 @@
 #include "os/system.hpp"
 #include "wire/hash.hpp"
 #include "wire/invariant.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -60,6 +61,20 @@ BoundRank round_bound(BoundRank bound, BoundRank first_bound) {
 GlobalRef<MaximumRecord<std::uint8_t>> get_end_record() {
   static const GlobalRef<MaximumRecord<std::uint8_t>> record("lifeline.instance_end");
   return record;
+}
+
+/// Rethrows the exception that is being handled if it is a std::bad_alloc that may not recur in a new worker
+/// process.
+void retry_failed_allocation() {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    if (const TaskOrigin* const origin = get_thread_role().origin;
+        origin != nullptr && origin->may_end_process) {
+      throw;
+    }
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the caller handles it.
+  }
 }
 
 /// The tasks of one instance that a worker holds.
@@ -214,6 +229,7 @@ class InstanceBag final : public WorkerBag {
       if (is_node_stopping()) {
         throw;  // The notice may be its cause, so the node abandons the task, and another repeats it.
       }
+      retry_failed_allocation();
       get_delta() = {.line = format_failed_line(piece_->header.index)};
       end_other_pieces();
       piece_.reset();

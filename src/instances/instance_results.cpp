@@ -96,6 +96,8 @@ void InstanceResults::merge_results(InstanceResults other, const Program& progra
   for (auto& [index, result] : other.instances) {
     try {
       merge_result(instances.at(index), std::move(result), program);
+    } catch (const std::bad_alloc&) {
+      throw;  // It may affect only this replica.
     } catch (...) {
       instances.at(index) = {.line = format_failed_line(index)};
     }
@@ -126,14 +128,8 @@ std::string format_finished_line(InstanceIndex index, const InstanceResult& resu
 }
 
 std::string format_failed_line(InstanceIndex index) {
-  try {
-    throw;
-  } catch (const std::bad_alloc&) {
-    throw;
-  } catch (...) {
-    return fmt::format(R"({{"index":{}{}"error":{}}})", index, failed_state_member,
-                       format_json_string(describe_current_exception()));
-  }
+  return fmt::format(R"({{"index":{}{}"error":{}}})", index, failed_state_member,
+                     format_json_string(describe_current_exception()));
 }
 
 bool is_failed_line(std::string_view line) {

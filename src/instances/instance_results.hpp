@@ -82,7 +82,7 @@ Bytes encode_stored_instances(const std::vector<bool>& is_stored);
 /// Runs `report` of `program`, which is that of the instance, and propagates its exceptions.
 std::string format_finished_line(InstanceIndex index, const InstanceResult& result, const Program& program);
 
-/// Describes the exception that is being handled. Rethrows std::bad_alloc, which is a fault of this node.
+/// Describes the exception that is being handled.
 std::string format_failed_line(InstanceIndex index);
 
 bool is_failed_line(std::string_view line);

@@ -3,6 +3,7 @@ lifeline_add_layer(os
     background_thread.cpp
     backtrace.cpp
     console.cpp
+    control_groups.cpp
     crash_handler.cpp
     descendants.cpp
     destructor_wait.cpp

@@ -1,6 +1,5 @@
 #include "os/memory.hpp"
 
-#include <fmt/format.h>
 #include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -15,6 +14,7 @@
 #include <string>
 #include <thread>
 
+#include "os/control_groups.hpp"
 #include "os/kernel_file.hpp"
 #include "wire/thread_reserve.hpp"
 
@@ -26,7 +26,6 @@ namespace fs = std::filesystem;
 /// The files of one version of the control group interface.
 struct ControlGroupFiles {
   std::string_view controller;  ///< As /proc/self/cgroup lists it.
-  const char* mount_point;
   const char* limit;
   const char* throttling_limit;  ///< The kernel stalls a group above it. Version 1 has only `limit`.
   const char* usage;
@@ -35,38 +34,28 @@ struct ControlGroupFiles {
 };
 
 constexpr ControlGroupFiles version_1{"memory",
-                                      "sys/fs/cgroup/memory",
                                       "memory.limit_in_bytes",
                                       "memory.limit_in_bytes",
                                       "memory.usage_in_bytes",
                                       "total_active_file",
                                       "total_inactive_file"};
 constexpr ControlGroupFiles version_2{
-    "", "sys/fs/cgroup", "memory.max", "memory.high", "memory.current", "active_file", "inactive_file"};
+    "", "memory.max", "memory.high", "memory.current", "active_file", "inactive_file"};
 
 /// Larger limits stand for "unlimited".
 constexpr std::int64_t max_limit_bytes = std::int64_t{1} << 60U;
 
-/// Returns the number after the word `key`, or the first number if `key` is empty.
-std::optional<std::int64_t> read_number(const fs::path& path, std::string_view key = {}) {
-  std::ifstream file = open_kernel_file(path);
-  for (std::string word; word != key && file >> word;) {
-  }
-  std::int64_t number = 0;
-  return file >> number ? std::optional(number) : std::nullopt;
-}
-
 /// The kernel drops the page cache before it kills a process, so that counts as available.
 std::int64_t read_group_available_bytes(const fs::path& directory, const ControlGroupFiles& files) {
   const std::int64_t limit =
-      std::min(read_number(directory / files.limit).value_or(max_limit_bytes),
-               read_number(directory / files.throttling_limit).value_or(max_limit_bytes));
+      std::min(read_kernel_number(directory / files.limit).value_or(max_limit_bytes),
+               read_kernel_number(directory / files.throttling_limit).value_or(max_limit_bytes));
   if (limit >= max_limit_bytes) {
     return max_limit_bytes;
   }
-  return limit - read_number(directory / files.usage).value_or(0) +
-         read_number(directory / "memory.stat", files.active_cache_key).value_or(0) +
-         read_number(directory / "memory.stat", files.inactive_cache_key).value_or(0);
+  return limit - read_kernel_number(directory / files.usage).value_or(0) +
+         read_kernel_number(directory / "memory.stat", files.active_cache_key).value_or(0) +
+         read_kernel_number(directory / "memory.stat", files.inactive_cache_key).value_or(0);
 }
 
 }  // namespace
@@ -80,29 +69,18 @@ std::int64_t get_resident_bytes() {
 
 std::int64_t read_available_bytes(const fs::path& root) {
   std::int64_t available_bytes = max_limit_bytes;
-  if (const auto kib_count = read_number(root / "proc/meminfo", "MemAvailable:")) {
-    available_bytes = (*kib_count + read_number(root / "proc/meminfo", "SwapFree:").value_or(0)) * 1024;
+  if (const auto kib_count = read_kernel_number(root / "proc/meminfo", "MemAvailable:")) {
+    available_bytes =
+        (*kib_count + read_kernel_number(root / "proc/meminfo", "SwapFree:").value_or(0)) * 1024;
   }
   // Linux does not enforce this limit, but batch systems that poll a job's memory announce theirs in it.
   if (rlimit limit{}; ::getrlimit(RLIMIT_RSS, &limit) == 0 && limit.rlim_cur < max_limit_bytes) {
     available_bytes =
         std::min(available_bytes, static_cast<std::int64_t>(limit.rlim_cur) - get_resident_bytes());
   }
-  std::ifstream groups = open_kernel_file(root / "proc/self/cgroup");
-  // Each line is ID:CONTROLLERS:PATH, and commas separate controllers that are mounted together.
-  for (std::string id, controllers, group_path; std::getline(groups, id, ':') &&
-                                                std::getline(groups, controllers, ':') &&
-                                                std::getline(groups, group_path);) {
-    for (const ControlGroupFiles& files : {version_1, version_2}) {
-      if (fmt::format(",{},", controllers).find(fmt::format(",{},", files.controller)) == std::string::npos) {
-        continue;
-      }
-      // The first component is "/", which stands for the mount point.
-      fs::path directory = root / files.mount_point;
-      for (const fs::path& component : fs::path(group_path)) {
-        directory /= component.relative_path();
-        available_bytes = std::min(available_bytes, read_group_available_bytes(directory, files));
-      }
+  for (const ControlGroupFiles& files : {version_1, version_2}) {
+    for (const fs::path& directory : list_control_groups(files.controller, root)) {
+      available_bytes = std::min(available_bytes, read_group_available_bytes(directory, files));
     }
   }
   return std::max<std::int64_t>(available_bytes, 0);

@@ -8,6 +8,7 @@ lifeline_add_layer(processes
     proxy_bag.cpp
     remote_access.cpp
     shared_memory.cpp
+    spare_limit.cpp
     template_process.cpp
     template_server.cpp
     worker_pids.cpp

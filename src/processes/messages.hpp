@@ -20,6 +20,8 @@ inline constexpr const char* template_socket_variable = "LIFELINE_TEMPLATE_SOCKE
 struct UserException {
   std::string message;
   bool is_input_error = false;
+  bool is_load_error = false;   ///< An InputError from the loading of the problem or from `make_search`.
+  bool follows_signal = false;  ///< The process has got a notice or an interrupt, which may be the cause.
   TaskDescription task{};
 };
 
@@ -86,6 +88,7 @@ struct MakeBag {
 struct LoadChunk {
   SharedBytes chunk;
   std::uint64_t cache_epoch = 0;
+  bool may_end_process = false;  ///< See TaskOrigin.
 };
 
 /// The fields of a YieldCondition.
@@ -93,8 +96,9 @@ struct ProcessTasks {
   std::uint64_t task_limit = 0;
   std::optional<std::uint32_t> expected_signal;  ///< Empty if the node's signals do not concern the batch.
   std::uint64_t execution_number = 0;
-  Duration split_time{};  ///< Since the epoch of the clock, which all processes share.
-  Duration start_time{};  ///< Likewise.
+  Duration split_time{};         ///< Since the epoch of the clock, which all processes share.
+  Duration start_time{};         ///< Likewise.
+  bool may_end_process = false;  ///< See TaskOrigin.
 };
 
 struct SplitShares {

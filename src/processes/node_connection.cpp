@@ -47,7 +47,7 @@ void NodeConnection::send_message(ChildMessage::Content content) {
   channel_.send_message(ChildMessage{.content = std::move(content), .release_time = get_release_time()});
 }
 
-void NodeConnection::send_current_exception(const TaskOrigin* origin) {
+void NodeConnection::send_current_exception(const TaskOrigin* origin, bool is_loading) {
   UserException exception;
   try {
     throw;
@@ -55,10 +55,11 @@ void NodeConnection::send_current_exception(const TaskOrigin* origin) {
     send_message(CrashNotice{.cause = "std::bad_alloc (out of memory)"});
     exit_process(EXIT_FAILURE);
   } catch (const InputError& error) {
-    exception = {.message = error.what(), .is_input_error = true};
+    exception = {.message = error.what(), .is_input_error = true, .is_load_error = is_loading};
   } catch (...) {
     exception.message = describe_current_exception();
   }
+  exception.follows_signal = is_leave_requested() || get_interrupt_count() > 0;
   TaskFailure failure{.bag = SavedBag{}};
   add_running_task(failure, origin);
   exception.task = {.json = std::move(failure.task_json), .chunk = Bytes(failure.bag->chunk.get_view())};

@@ -22,7 +22,7 @@ class NodeConnection {
   void send_message(ChildMessage::Content content);
 
   /// Requires that an exception of user code is being handled. A std::bad_alloc ends the process.
-  void send_current_exception(const TaskOrigin* origin);
+  void send_current_exception(const TaskOrigin* origin, bool is_loading);
 
   /// Throws if the hooks refuse the state that the tasks have left.
   void verify_state() const;

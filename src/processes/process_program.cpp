@@ -25,6 +25,7 @@ auto retry_after_crashes(std::string_view subject, const Function& function) {
         throw std::runtime_error(counter.format_error(subject, lost.get_end()) +
                                  TaskFailure{.backtrace = lost.get_end().backtrace}.format_details());
       }
+      prepare_replacement(lost.get_end());
     }
   }
 }

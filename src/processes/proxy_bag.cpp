@@ -12,6 +12,11 @@ namespace {
 /// Fewer entries are cheaper in a delta than in the node's table.
 constexpr std::size_t min_detached_entry_count = 1024;
 
+bool may_end_process() {
+  const TaskOrigin* const origin = get_thread_role().origin;
+  return origin != nullptr && origin->may_end_process;
+}
+
 /// Combines the encoded results of a node's worker processes, so that a checkpoint holds each key once.
 class EncodedResultTable final : public ResultTable {
  public:
@@ -51,7 +56,7 @@ class ProxyBag final : public WorkerBag {
 
   void set_cache_epoch(std::uint64_t cache_epoch) override { cache_epoch_ = cache_epoch; }
   void load_chunk(BytesView chunk) override {
-    change_bag(LoadChunk{SharedBytes::retain_range(chunk), cache_epoch_});
+    change_bag(LoadChunk{SharedBytes::retain_range(chunk), cache_epoch_, may_end_process()});
   }
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
@@ -62,7 +67,8 @@ class ProxyBag final : public WorkerBag {
                                        is_signaled ? std::optional(condition.expected_signal) : std::nullopt,
                                    .execution_number = condition.execution_number,
                                    .split_time = condition.split_time.time_since_epoch(),
-                                   .start_time = condition.start_time.time_since_epoch()})
+                                   .start_time = condition.start_time.time_since_epoch(),
+                                   .may_end_process = may_end_process()})
         .task_count;
   }
 

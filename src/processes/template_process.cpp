@@ -31,8 +31,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration exit_timeout = 500ms;
 constexpr Duration end_poll_interval = 20ms;
-/// A lack of memory or of process slots may pass.
-constexpr Duration fork_retry_delay = 250ms;
 
 std::atomic<unsigned> main_call_count = 0;
 
@@ -92,6 +90,11 @@ void throw_user_exception(const UserException& exception) {
     throw InputError(exception.message);
   }
   throw std::runtime_error(exception.message);
+}
+
+void exit_after_load_error(std::string_view message) {
+  fmt::print(stderr, "lifeline: this node exits, because it cannot restart its workers: {}\n", message);
+  exit_process(EXIT_FAILURE);
 }
 
 TemplateProcess::TemplateProcess(std::shared_ptr<const Program> program, std::uint32_t worker_count)
@@ -196,19 +199,17 @@ TemplateProcess::WorkerId TemplateProcess::fork_worker(int node_socket, int work
   if (!channel_) {
     try {
       start_template();
-    } catch (const InputError& error) {  // As after an edit of a file. The other nodes still have the search.
-      fmt::print(stderr, "lifeline: this node exits, because it cannot restart its workers: {}\n",
-                 error.what());
-      exit_process(EXIT_FAILURE);
+    } catch (const InputError& error) {
+      exit_after_load_error(error.what());
     }
   }
   const auto result = ask_template<ForkResult>(
       TemplateRequest(ForkWorker{::getpriority(PRIO_PROCESS, 0), worker_count_, search_fingerprint_}),
       std::array{worker_socket, cells.get_descriptor()});
   if (result.pid < 0) {
-    std::this_thread::sleep_for(fork_retry_delay);
     throw ProcessLost({.cause = "a failed fork: " + std::generic_category().message(result.error_number),
-                       .is_external = true});
+                       .is_external = true,
+                       .is_failed_fork = true});
   }
   worker_sockets_.insert(node_socket);
   return {.pid = result.pid, .template_number = template_number_, .socket = node_socket};

@@ -17,6 +17,10 @@ namespace lifeline::detail {
 /// Rethrows the exception of another process.
 [[noreturn]] void throw_user_exception(const UserException& exception);
 
+/// For a new process that cannot load the search of its node, as after an edit of a file. The other nodes
+/// still have the search.
+[[noreturn]] void exit_after_load_error(std::string_view message);
+
 /// Starts `program` again as a template, which has `socket` under the number `socket_number`.
 ForkResult spawn_template(const Program& program, int socket, int socket_number);
 

@@ -119,7 +119,7 @@ class TemplateServer {
             is_forkable && !hazards.has_new_hazard() && (!hooks_->is_forkable || hooks_->is_forkable());
       }
     } catch (...) {
-      return connection_.send_current_exception(nullptr);
+      return connection_.send_current_exception(nullptr, true);
     }
     if (is_main_forkable_) {
       start_request_ = {};
@@ -190,7 +190,7 @@ class TemplateServer {
       map_input_files();
       program_->load_problem(std::exchange(start_request_.problem, {}).get_view());
     } catch (...) {
-      connection.send_current_exception(nullptr);
+      connection.send_current_exception(nullptr, true);
       connection.exit_normally();
     }
   }

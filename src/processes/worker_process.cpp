@@ -76,6 +76,9 @@ ChildMessage::Content WorkerProcess::receive_reply(ObjectProxy* objects,
       end_process(exit_timeout);
       throw ProcessLost({.cause = std::move(notice->cause), .backtrace = std::move(notice->backtrace)});
     }
+    if (const auto* exception = std::get_if<UserException>(&content)) {
+      check_exception(*exception);
+    }
     auto* const request = std::get_if<ObjectRequest>(&content);
     if (request == nullptr) {
       return std::move(content);
@@ -88,6 +91,18 @@ ChildMessage::Content WorkerProcess::receive_reply(ObjectProxy* objects,
       poll_time = now + poll_interval;
       poll_node();
     }
+  }
+}
+
+void WorkerProcess::check_exception(const UserException& exception) {
+  if (exception.is_load_error) {
+    exit_after_load_error(exception.message);
+  }
+  // A node that has got the signal too abandons the task.
+  if (exception.follows_signal && find_signal_time(get_execution_start_time()) == never) {
+    end_process(exit_timeout);
+    throw ProcessLost({.cause = "an exception after a signal that its node has not got: " + exception.message,
+                       .is_external = true});
   }
 }
 

@@ -42,6 +42,8 @@ class WorkerProcess {
 
  private:
   ChildMessage::Content receive_reply(ObjectProxy* objects, const std::function<bool()>& is_abandoned);
+  /// Returns only if the cause of `exception` is user code, and not the state of this process.
+  void check_exception(const UserException& exception);
   ProcessEnd end_process(Duration timeout);
 
   std::shared_ptr<TemplateProcess> template_process_;

@@ -33,11 +33,13 @@ class WorkerServer {
         redirect_signal_functions();
       }
       ChildMessage::Content reply;
+      bool is_loading = true;
       try {
         require_search(search_fingerprint);
+        is_loading = false;
         std::visit([&](const auto& content) { reply = serve_request(content); }, request);
       } catch (...) {
-        connection_->send_current_exception(&origin_);
+        connection_->send_current_exception(&origin_, is_loading);
         origin_.running_bag = nullptr;
         continue;
       }
@@ -64,6 +66,7 @@ class WorkerServer {
   }
 
   BagReply serve_request(const LoadChunk& request) {
+    origin_.may_end_process = request.may_end_process;
     access_.set_cache_epoch(request.cache_epoch);
     bag_->load_chunk(request.chunk.get_view());
     return add_status({});
@@ -80,6 +83,7 @@ class WorkerServer {
         .execution_number = request.execution_number,
         .start_time = WorkerClock::time_point(request.start_time),
         .split_time = WorkerClock::time_point(request.split_time)};
+    origin_.may_end_process = request.may_end_process;
     origin_.running_bag = bag_.get();
     const std::uint64_t task_count = bag_->process_tasks(condition);
     origin_.running_bag = nullptr;

@@ -12,6 +12,7 @@
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
 #include "processes/process_program.hpp"
+#include "processes/spare_limit.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/delayed_worker_access.hpp"
 #include "runtime/run_session.hpp"
@@ -60,6 +61,7 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                       return get_resident_bytes() -
                              static_cast<std::int64_t>(gateway->get_page_cache().get_byte_count());
                     },
+                .can_start_spare_process = process_program_ ? can_start_spare_process : nullptr,
                 .process_signals = process_program_ ? process_program_->get_signals() : nullptr}) {
   set_mapped_files(list_mapped_files());
 }

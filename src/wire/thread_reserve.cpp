@@ -18,8 +18,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr int reserve_size = 12;
-
 /// An attempt to fill the reserve occupies the free slots for a moment, so it is rare at the limit.
 constexpr std::chrono::seconds refill_delay(10);
 
@@ -34,7 +32,7 @@ thread_local bool is_starting_optional_thread = false;
 
 void fill_reserve() {
   const std::uint32_t previous_release_count = release_count;
-  while (reserved_count < reserve_size && release_count == previous_release_count) {
+  while (reserved_count < thread_reserve_size && release_count == previous_release_count) {
     ++reserved_count;
     std::thread([previous_release_count] {
       mark_runtime_thread();
@@ -97,7 +95,7 @@ std::size_t estimate_heap_limit() {
 
 bool start_optional_thread(const std::function<void()>& start_thread) {
   if (Clock::now() < release_time.load() + refill_delay ||
-      !has_space_for_stacks(std::max(reserve_size - reserved_count, 0) + 1)) {
+      !has_space_for_stacks(std::max(thread_reserve_size - reserved_count, 0) + 1)) {
     return false;
   }
   bool has_started = false;

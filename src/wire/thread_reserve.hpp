@@ -7,6 +7,8 @@
 
 namespace lifeline::detail {
 
+inline constexpr int thread_reserve_size = 12;
+
 /// Returns the lower of `ulimit -d` and `ulimit -v`, in bytes.
 std::size_t get_mapping_limit();
 

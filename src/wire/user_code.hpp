@@ -14,6 +14,8 @@ struct TaskOrigin {
   SharedBytes chunk;                       ///< An earlier state of the bag.
   std::uint64_t max_task_count = 0;        ///< Bounds the tasks that have started since that state.
   const WorkerBag* running_bag = nullptr;  ///< Set during WorkerBag::process_tasks, and after it has thrown.
+  /// The tasks are in a worker process, and none has ended one yet. So its end only repeats them.
+  bool may_end_process = false;
 };
 
 struct ThreadRole {

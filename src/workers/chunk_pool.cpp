@@ -68,6 +68,13 @@ const Chunk& ChunkPool::take_chunk(std::uint32_t worker_index) {
   return worker.held_chunk.emplace(count_removal(remove_back(worker.released_chunks)));
 }
 
+void ChunkPool::release_held_chunk(std::uint32_t worker_index) {
+  WorkerRecord& worker = workers_[worker_index];
+  check_invariant(worker.held_chunk && worker.merged_ids.empty(), "a worker releases exactly one held chunk");
+  --held_count_;
+  make_available(std::exchange(worker.held_chunk, std::nullopt).value(), worker.released_chunks);
+}
+
 std::vector<SharedBytes> ChunkPool::take_chunks_to_merge(std::uint32_t worker_index) {
   WorkerRecord& worker = workers_[worker_index];
   std::vector<SharedBytes> chunks;

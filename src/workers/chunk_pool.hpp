@@ -66,6 +66,9 @@ class ChunkPool {
   /// The reference is valid until that worker's next publication, or add_worker().
   const Chunk& take_chunk(std::uint32_t worker_index);
 
+  /// Undoes take_chunk(). Requires that no chunk was added to the held one.
+  void release_held_chunk(std::uint32_t worker_index);
+
   /// Adds available chunks without a priority to the one that `worker_index` holds: up to about 1 MiB of the
   /// received ones and of those that it released. Returns them, the one that would run last first.
   std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t worker_index);

@@ -17,7 +17,8 @@ namespace lifeline::detail {
 struct ProcessEnd {
   std::string cause;  ///< A phrase like that of describe_crash().
   std::string backtrace{};
-  bool is_external = false;  ///< Nothing shows that user code has caused it.
+  bool is_external = false;     ///< Nothing shows that user code has caused it.
+  bool is_failed_fork = false;  ///< The process has never existed.
 };
 
 /// A process that ran user code for this node has ended.
@@ -38,10 +39,15 @@ class ProcessLost : public std::runtime_error {
   bool has_changed_objects_;
 };
 
+/// Precedes the start of the replacement. After a failed fork, frees the reserve of threads and sleeps.
+void prepare_replacement(const ProcessEnd& end);
+
 /// Counts the processes that have ended in one piece of user code.
 class ProcessCrashCount {
  public:
   void add_crash(const ProcessEnd& end);
+  /// Keeps the maximum of each count.
+  void merge_counter(const ProcessCrashCount& other);
   [[nodiscard]] bool has_reached_limit() const;
 
   /// Returns the error of the job. `subject` names the user code.
@@ -58,14 +64,16 @@ class ProcessCrashCount {
 struct RetryPlan {
   std::uint64_t task_count = 0;
   std::uint64_t batch_size = 0;
+  ProcessCrashCount counter{};  ///< Of the chunk's first task, before this attempt.
 };
 
 /// The chunks whose tasks have crashed a process of this node, by their contents, so that an entry outlasts a
 /// rollback. Thread-safe.
 class CrashHistory {
  public:
-  /// Returns the count of the chunk's first task.
-  ProcessCrashCount add_crash(const TaskOrigin& origin, const ProcessEnd& end);
+  /// Returns the count of the chunk's first task. `counter` is that of the RetryPlan with which the attempt
+  /// began, so concurrent attempts of equal chunks count once.
+  ProcessCrashCount add_crash(const TaskOrigin& origin, ProcessCrashCount counter, const ProcessEnd& end);
 
   /// Returns a plan without tasks for a chunk that has had no crash.
   [[nodiscard]] RetryPlan find_retry_plan(const TaskOrigin& origin) const;

@@ -199,6 +199,14 @@ bool Scheduler::fail_assignment(std::uint32_t thread_index) {
   return is_current;
 }
 
+void Scheduler::release_assignment(std::uint32_t thread_index) {
+  if (!requests_.is_stale(thread_index)) {
+    chunk_pool_.release_held_chunk(thread_index);
+  }
+  clear_publication_request(thread_index);
+  make_idle(thread_index);
+}
+
 std::vector<SharedBytes> Scheduler::take_chunks_to_merge(std::uint32_t thread_index) {
   return requests_.is_stale(thread_index) ? std::vector<SharedBytes>()
                                           : chunk_pool_.take_chunks_to_merge(thread_index);

@@ -100,6 +100,9 @@ class Scheduler {
   /// true. The thread then still holds its chunk, so the job cannot finish.
   bool fail_assignment(std::uint32_t thread_index);
 
+  /// Makes the thread idle without a publication, and its chunk available unless it is stale.
+  void release_assignment(std::uint32_t thread_index);
+
   /// See ChunkPool::take_chunks_to_merge. Returns nothing to a stale thread.
   std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t thread_index);
 

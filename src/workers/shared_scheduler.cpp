@@ -220,6 +220,16 @@ void SharedScheduler::abandon_assignment(std::uint32_t thread_index) {
   invoke_callback(&WorkerPoolCallbacks::request_checkpoint);
 }
 
+bool SharedScheduler::end_excess_thread(std::uint32_t thread_index) {
+  const Transaction transaction(*this);
+  if (is_shut_down_ || !transaction->get_threads().has_spare_thread()) {
+    return false;
+  }
+  transaction->release_assignment(thread_index);
+  transaction->get_threads().end_excess_thread(thread_index, transaction.get_time());
+  return true;
+}
+
 void SharedScheduler::begin_blocking(std::uint32_t thread_index, WorkerClock::time_point min_release_time) {
   Transaction transaction(*this);
   transaction.offer_cpu();

@@ -118,6 +118,10 @@ class SharedScheduler final {
   /// Like report_exception(), but leads to a rollback, and not to the end of the job.
   void abandon_assignment(std::uint32_t thread_index);
 
+  /// For a thread that has lost its process, and holds one chunk. If a spare thread exists, makes that chunk
+  /// available and returns true. The calling thread must then end.
+  bool end_excess_thread(std::uint32_t thread_index);
+
   /// See RunPermits::begin_blocking.
   void begin_blocking(std::uint32_t thread_index, WorkerClock::time_point min_release_time);
 

@@ -13,6 +13,7 @@ constexpr std::uint32_t max_spare_process_count_per_worker = 3;
 constexpr std::uint32_t max_spare_count = 320;
 constexpr std::size_t min_ended_batch_size = 4;
 constexpr auto retry_interval = std::chrono::milliseconds(250);
+constexpr auto excess_retry_interval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -57,7 +58,7 @@ SpareSlot ThreadSet::reserve_slot() {
   std::erase(ended_threads_, index);
   states_[index] = State::starting;
   ++thread_count_;
-  return {.thread_index = index, .is_only_spare = thread_count_ == worker_count_ + 1};
+  return {.thread_index = index, .spare_count = thread_count_ - worker_count_};
 }
 
 void ThreadSet::finish_start(std::uint32_t index, bool has_started, WorkerClock::time_point now) {
@@ -67,7 +68,7 @@ void ThreadSet::finish_start(std::uint32_t index, bool has_started, WorkerClock:
   } else {
     states_[index] = State::unused;
     --thread_count_;
-    retry_time_ = now + retry_interval;
+    retry_time_ = std::max(retry_time_.value_or(now), now + retry_interval);
   }
 }
 
@@ -86,6 +87,11 @@ bool ThreadSet::end_spare_thread(std::uint32_t index) {
   retry_time_.reset();  // Its replacement must be able to start, since a permit may be free.
   ended_threads_.push_back(index);
   return true;
+}
+
+void ThreadSet::end_excess_thread(std::uint32_t index, WorkerClock::time_point now) {
+  check_invariant(end_spare_thread(index), "only an idle spare thread is in excess");
+  retry_time_ = now + excess_retry_interval;
 }
 
 bool ThreadSet::has_ended_batch() const {

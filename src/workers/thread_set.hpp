@@ -10,7 +10,7 @@ namespace lifeline::detail {
 
 struct SpareSlot {
   std::uint32_t thread_index = 0;
-  bool is_only_spare = false;
+  std::uint32_t spare_count = 0;  ///< Including this thread.
 };
 
 /// Which worker threads exist, and which of them are idle. It starts no thread and reads no clock.
@@ -59,6 +59,9 @@ class ThreadSet {
 
   /// Removes the thread and returns true if it is idle and there are more threads than workers.
   bool end_spare_thread(std::uint32_t index);
+
+  /// Like end_spare_thread(), but no thread starts for some seconds.
+  void end_excess_thread(std::uint32_t index, WorkerClock::time_point now);
 
   /// True if enough threads have ended to make a release of their memory worthwhile.
   [[nodiscard]] bool has_ended_batch() const;

@@ -60,12 +60,13 @@ std::uint64_t& get_pause_account(WorkStatistics& statistics, PauseCause cause) {
 }  // namespace
 
 Worker::Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
-               std::shared_ptr<const Program> program, const BatchLimits& batch_limits)
+               std::shared_ptr<const Program> program, bool has_process)
     : index_(index),
       scheduler_(std::move(scheduler)),
       requests_(&scheduler_->get_requests()),
       program_(std::move(program)),
-      pacing_(batch_limits) {}
+      has_process_(has_process),
+      pacing_(has_process ? process_batch_limits : thread_batch_limits) {}
 
 void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   const UserCodeScope scope(origin_);
@@ -84,6 +85,9 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
     origin_ = {};
     merged_chunks_.clear();
     inspection_lock_.unlock();
+    if (std::exchange(is_in_excess_, false)) {
+      break;
+    }
   }
   phase_.reset();
   bag_.reset();
@@ -183,6 +187,9 @@ void Worker::run_assignment(Assignment assignment) {
 void Worker::start_chunk(const Assignment& assignment) {
   const WorkerClock::duration idle_duration = advance_time();
   origin_ = {.phase = assignment.phase.get(), .chunk = assignment.chunk};
+  retry_plan_ = scheduler_->get_crash_history().find_retry_plan(origin_);
+  has_crashed_chunk_ = retry_plan_.task_count > 0;
+  origin_.may_end_process = may_end_process();
   if (phase_ != assignment.phase) {
     statistics_ = {};
     phase_.reset();
@@ -201,8 +208,6 @@ void Worker::start_chunk(const Assignment& assignment) {
     service_->set_cache_epoch(assignment.cache_epoch);
   }
   is_isolated_ = false;
-  retry_plan_ = scheduler_->get_crash_history().find_retry_plan(origin_);
-  has_crashed_chunk_ = retry_plan_.task_count > 0;
   bag_->set_cache_epoch(assignment.cache_epoch);
   for (const SharedBytes& chunk : merged_chunks_) {  // After the loss of a process.
     bag_->load_chunk(chunk.get_view());
@@ -305,18 +310,33 @@ void Worker::fail_assignment(std::string message) {
 bool Worker::recover_from_loss(const ProcessLost& lost) {
   discard_bag();
   if (!requests_->is_stale(index_) && !requests_->is_halted()) {
+    const ProcessEnd& end = lost.get_end();
+    if (end.is_failed_fork && end_excess_thread()) {
+      return false;
+    }
     scheduler_->report_lost_process(lost);
-    const ProcessCrashCount counter = scheduler_->get_crash_history().add_crash(origin_, lost.get_end());
+    const ProcessCrashCount counter =
+        scheduler_->get_crash_history().add_crash(origin_, retry_plan_.counter, end);
     if (counter.has_reached_limit()) {
-      scheduler_->report_exception(index_, describe_crashing_task(lost.get_end(), counter));
+      scheduler_->report_exception(index_, describe_crashing_task(end, counter));
       return false;
     }
     if (!lost.has_changed_objects()) {
+      if (end.is_external && end_excess_thread()) {
+        return false;
+      }
+      prepare_replacement(end);
       return true;
     }
   }
   scheduler_->abandon_assignment(index_);
   return false;
+}
+
+/// The spare processes may have taken the memory or the process ids that the lost one needed.
+bool Worker::end_excess_thread() {
+  is_in_excess_ = merged_chunks_.empty() && scheduler_->end_excess_thread(index_);
+  return is_in_excess_;
 }
 
 TaskFailure Worker::describe_crashing_task(const ProcessEnd& end, const ProcessCrashCount& counter) {
@@ -418,6 +438,7 @@ void Worker::run_batch(std::uint32_t signal) {
   released_duration_ = {};
   origin_.max_task_count += condition.task_limit;
   origin_.running_bag = bag_.get();
+  origin_.may_end_process = may_end_process();
   inspection_lock_.unlock();
   const std::uint64_t task_count = bag_->process_tasks(condition);
   origin_.running_bag = nullptr;
@@ -501,6 +522,7 @@ void Worker::publish_bag(NextStep next_step) {
   if (std::exchange(has_crashed_chunk_, false) && origin_.max_task_count > 0) {
     scheduler_->get_crash_history().remove_chunk(origin_);
   }
+  retry_plan_.counter = {};
   merged_chunks_.clear();
   if (held_chunk) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};

@@ -18,7 +18,7 @@ namespace lifeline::detail {
 class Worker final : private WaitListener {
  public:
   Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
-         std::shared_ptr<const Program> program, const BatchLimits& batch_limits);
+         std::shared_ptr<const Program> program, bool has_process);
 
   /// Returns once the scheduler has shut down, or no longer needs this thread. In the second case another
   /// thread may call it again. `service` may be null.
@@ -45,8 +45,10 @@ class Worker final : private WaitListener {
 
   /// Returns true if the held chunk is to run again in a new process. Otherwise the worker is idle.
   bool recover_from_loss(const ProcessLost& lost);
+  bool end_excess_thread();
   [[nodiscard]] TaskFailure describe_crashing_task(const ProcessEnd& end, const ProcessCrashCount& counter);
   void discard_bag();
+  [[nodiscard]] bool may_end_process() const { return has_process_ && retry_plan_.task_count == 0; }
   void merge_available_chunks();
   void load_earlier_chunk();
 
@@ -73,6 +75,8 @@ class Worker final : private WaitListener {
   std::shared_ptr<SharedScheduler> scheduler_;
   WorkerRequests* requests_;  ///< Those of `scheduler_`.
   std::shared_ptr<const Program> program_;
+  bool has_process_;                           ///< Its bags are in a worker process.
+  bool is_in_excess_ = false;                  ///< The scheduler has removed the current thread.
   WorkerClock::duration released_duration_{};  ///< The time without a run permit in the current batch.
 
   /// The worker holds it while it has an assignment, except inside a batch. It guards the fields below.

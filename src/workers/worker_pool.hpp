@@ -42,6 +42,8 @@ struct WorkerPoolOptions {
   std::function<void()> prepare_thread;
   /// Returns the memory use of the process, which limits the spare threads if this is set.
   std::function<std::int64_t()> get_resident_bytes;
+  /// If set, returns whether the node has the resources for `spare_count` spare worker processes.
+  std::function<bool(std::uint32_t spare_count)> can_start_spare_process;
   /// Set if the program's bags are in worker processes, which have mapped it.
   std::shared_ptr<SharedSignals> process_signals;
 };

@@ -84,9 +84,8 @@ void WorkerThreads::run_monitor() {
 
 void WorkerThreads::start_thread(std::uint32_t thread_index) {
   if (thread_index == entries_.size()) {
-    entries_.push_back({.worker = std::make_shared<Worker>(
-                            thread_index, scheduler_, program_,
-                            options_.process_signals ? process_batch_limits : thread_batch_limits)});
+    entries_.push_back({.worker = std::make_shared<Worker>(thread_index, scheduler_, program_,
+                                                           options_.process_signals != nullptr)});
   }
   Entry& entry = entries_[thread_index];
   if (entry.thread.joinable()) {
@@ -104,11 +103,12 @@ void WorkerThreads::start_thread(std::uint32_t thread_index) {
 }
 
 bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
-  if (!slot.is_only_spare && get_resident_bytes() > max_resident_bytes_) {
+  if ((slot.spare_count > 1 && get_resident_bytes() > max_resident_bytes_) ||
+      (options_.can_start_spare_process && !options_.can_start_spare_process(slot.spare_count))) {
     return false;
   }
   return start_optional_thread([&] {
-    if (slot.is_only_spare) {  // The reserve of threads exists by now, so it does not count as growth.
+    if (slot.spare_count == 1) {  // The reserve of threads exists by now, so it does not count as growth.
       const std::int64_t resident_bytes = get_resident_bytes();
       max_resident_bytes_ = std::max(min_memory_limit_bytes, resident_bytes + (resident_bytes / 4));
     }

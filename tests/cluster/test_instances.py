@@ -266,6 +266,18 @@ def test_worker_process_without_memory_fails_no_instance(cluster, monkeypatch):
     assert not marker_path.exists()
 
 
+@pytest.mark.parametrize("has_processes", ["0", "1"], ids=["threads", "processes"])
+def test_failed_allocation_fails_only_its_instance(cluster, has_processes):
+    cluster.program = "limit-search"
+    cluster.command_prefix = ["env", "SEARCH_NAME=leaves", f"LIFELINE_WORKER_PROCESSES={has_processes}"]
+    (cluster.directory / "start").touch()
+    path = write_instances(cluster, ["2", f"1 --allocation-size {2**60}", "3"])
+    cluster.start_launcher("--workers", 1, "--instances", path).assert_exit_code(0)
+    lines = get_result_lines(cluster, cluster.read_result())
+    assert [line.get("result") for line in lines] == [2, None, 3]
+    assert "bad_alloc" in lines[1]["error"]
+
+
 def test_restart_from_the_root_starts_a_new_file(cluster):
     barrier_path = cluster.directory / "barrier"
     path = write_instances(cluster, [f"1 --barrier {barrier_path}", "2"])

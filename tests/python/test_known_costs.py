@@ -1,13 +1,11 @@
 """Open bugs that delay an update or a result, or take too much CPU time or memory."""
 
-import collections
 import json
 import os
 import resource
 import time
 
 import numpy
-import pytest
 
 import lifeline
 from outages.known_issues.known_issue import (
@@ -18,11 +16,9 @@ from outages.known_issues.known_issue import (
 )
 from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
 from support import wait_for_busy_members
-from test_known_failures import get_control_path, list_blocked_pids, wait_for_release
+from test_lost_workers import get_control_path, list_blocked_pids, wait_for_release
 
 MAX_ADD_LAG_S = 10
-MEMORY_LIMIT_MIB = 200
-SOLVER_SIZE_MIB = 70
 MAX_CPU_TIME_RATIO = 2
 
 
@@ -105,46 +101,6 @@ def test_write_after_the_update_of_a_task_takes_about_a_second(tmp_path):
     get_control_path("release").touch()
     assert job.wait(120).result == 1
     assert_time_promise(min(durations_s), 2, DEFAULT_TIMEOUT_S, "the faster write")
-
-
-class Lookups(lifeline.Search):
-    """Each call of `make_worker` leaves a file, whose name has the pid of the node's template process."""
-
-    table = lifeline.Table("values")
-
-    def make_worker(self):
-        get_control_path(f"solver-{os.getppid()}-{os.getpid()}").touch()
-        process_count = len(list(get_control_path("").glob(f"solver-{os.getppid()}-*")))
-        # Further processes would only burden the machine, since the limit is exceeded by then.
-        return b"x" * (SOLVER_SIZE_MIB << 20) if process_count <= 3 else b""
-
-    def make_root(self):
-        return 1
-
-    def execute(self, task, worker, context):
-        context.add(self.table.get_or_insert(context, task, 1) if HAS_TRIGGER else 1)
-        if task < 512:
-            context.spawn(2 * task)
-            context.spawn(2 * task + 1)
-
-
-@pytest.fixture(name="memory_limit_mib")
-def limit_resident_memory():
-    """Nodes inherit and respect RLIMIT_RSS, which the kernel does not enforce."""
-    limits = resource.getrlimit(resource.RLIMIT_RSS)
-    resource.setrlimit(resource.RLIMIT_RSS, (MEMORY_LIMIT_MIB << 20, limits[1]))
-    yield MEMORY_LIMIT_MIB
-    resource.setrlimit(resource.RLIMIT_RSS, limits)
-
-
-@mark_known_issue("no limit of spare threads counts their worker processes", is_deterministic=False)
-def test_spare_worker_processes_stay_within_the_memory_limit(tmp_path, memory_limit_mib):
-    """A control group would kill them. They also use up the reserve under a limit of process ids."""
-    assert lifeline.run(Lookups(), nodes=3, workers=1, compare_with_caller=False).result == 1023
-    process_counts = collections.Counter(path.name.split("-")[1] for path in tmp_path.glob("solver-*"))
-    process_count = max(process_counts.values())
-    message = f"a node with one worker has made {process_count} solvers of {SOLVER_SIZE_MIB} MiB"
-    assert_promise(process_count * SOLVER_SIZE_MIB <= memory_limit_mib, message, has_known_symptom=True)
 
 
 class Histogram(lifeline.Search):

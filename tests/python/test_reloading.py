@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 
 import lifeline
-from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+import pytest
 from processes import wait_until
 from support import find_worker_pid, list_job_processes, start_script, wait_for_busy_members
 
@@ -40,8 +40,9 @@ def submit_model(tmp_path, *process_state):
     return lifeline.Job(tmp_path / "job")
 
 
-def test_node_that_cannot_reload_the_search_does_not_fail_the_job(tmp_path):
-    job = submit_model(tmp_path)
+@pytest.mark.parametrize("process_state", [[], ["model.memo"]], ids=["forked", "not_forked"])
+def test_node_that_cannot_reload_the_search_does_not_fail_the_job(tmp_path, process_state):
+    job = submit_model(tmp_path, *process_state)
     node_pid = wait_for_busy_members(job, 3)[0].pid
     worker_pid = find_worker_pid(node_pid)
     template_pid = int(Path(f"/proc/{worker_pid}/stat").read_text().rpartition(")")[2].split()[1])
@@ -52,15 +53,10 @@ def test_node_that_cannot_reload_the_search_does_not_fail_the_job(tmp_path):
     assert job.wait(120).result == 4096
 
 
-@mark_known_issue("each new worker process loads the search from its files", is_deterministic=False)
 def test_module_may_change_during_a_job_whose_workers_are_not_forked(tmp_path):
     job = submit_model(tmp_path, "model.memo")
     worker_pid = find_worker_pid(wait_for_busy_members(job, 3)[0].pid)
-    if HAS_TRIGGER:
-        (tmp_path / "model.py").write_text(MODEL + "# A comment.\n")
+    (tmp_path / "model.py").write_text(MODEL + "# A comment.\n")
     os.kill(worker_pid, signal.SIGKILL)
     (tmp_path / "release").touch()
-    try:
-        assert job.wait(120).result == 4096
-    except lifeline.JobError as error:
-        assert_promise(False, str(error), "cannot load the search" in str(error))
+    assert job.wait(120).result == 4096

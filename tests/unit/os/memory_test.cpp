@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
+#include "os/control_groups.hpp"
 #include "os/files.hpp"
 
 namespace lifeline::detail {
@@ -101,6 +102,18 @@ TEST_F(AvailableMemoryTest, FindsTheMemoryControllerInAListOfControllers) {
   write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "5000\n");
   write_file("sys/fs/cgroup/memory/job/memory.usage_in_bytes", "4900\n");
   EXPECT_EQ(read_available_bytes(root.get_path()), 100);
+}
+
+TEST_F(AvailableMemoryTest, CountsThePidsOfTheTightestGroup) {
+  EXPECT_EQ(count_available_pids(root.get_path()), INT64_MAX);
+  write_file("proc/self/cgroup", "3:pids:/job/step\n0::/unit\n");
+  write_file("sys/fs/cgroup/pids/job/pids.max", "75\n");
+  write_file("sys/fs/cgroup/pids/job/pids.current", "50\n");
+  write_file("sys/fs/cgroup/pids/job/step/pids.max", "max\n");
+  EXPECT_EQ(count_available_pids(root.get_path()), 25);
+  write_file("sys/fs/cgroup/unit/pids.max", "10\n");
+  write_file("sys/fs/cgroup/unit/pids.current", "3\n");
+  EXPECT_EQ(count_available_pids(root.get_path()), 7);
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ TEST(ThreadSet, FailedStartSuspendsFurtherStarts) {
   ThreadSet threads(1);
   const std::uint32_t startable_count = threads.get_startable_count();
   const SpareSlot slot = threads.reserve_slot();
-  EXPECT_TRUE(slot.is_only_spare);
+  EXPECT_EQ(slot.spare_count, 1);
   threads.finish_start(slot.thread_index, false, start_time);
   threads.update_time(start_time + 1ms);
   EXPECT_EQ(threads.get_startable_count(), 0);

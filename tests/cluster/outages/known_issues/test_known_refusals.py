@@ -14,17 +14,6 @@ from limit_job import read_printed_result, select_limit_search
 from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 
 
-@mark_known_issue("std::bad_alloc counts as a fault of the node, which then fails the job", True)
-def test_failed_allocation_fails_only_its_instance(cluster):
-    select_limit_search(cluster, "leaves")
-    (cluster.directory / "start").touch()
-    allocation_size = 2**60 if HAS_TRIGGER else 2**63  # The second throws std::length_error.
-    (cluster.directory / "instances.txt").write_text(f"2\n1 --allocation-size {allocation_size}\n3\n")
-    launcher = cluster.start_launcher("--workers", 1, "--json", "--instances", "instances.txt")
-    assert_exit_promise(launcher, "bad_alloc")
-    assert [line.get("result") for line in read_printed_result(launcher)["instances"]] == [2, None, 3]
-
-
 @mark_known_issue("`restart` refuses the directory of a machine that has only joined", True)
 def test_hosts_job_resumes_with_an_accepted_build_on_every_machine(cluster, search):
     hosts = ["127.0.0.2", "127.0.0.3"]
