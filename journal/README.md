@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A budget of packets instead of pacing](packet-budget.md)
 - [Results of any size](large-messages.md)
 - [Large values travel outside the view](large-values.md)
+- [The network thread holds large values by reference](large-values-by-reference.md)
 
 ## Tasks, steals and rounds
 

@@ -26,8 +26,6 @@
 // - The task has called `add` or `get_result` on a Result that is over 64 bytes or not trivially copyable.
 // - The task has called `add` on a global accumulator.
 // - The `membarrier` system call is unavailable.
-//
-// With `--solutions`, a long task can also delay the checkpoint of the tasks just before it.
 #pragma once
 
 #include <algorithm>

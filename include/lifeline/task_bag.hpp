@@ -100,12 +100,12 @@ class TaskEnvironment {
   void emit(const auto& solution) const {
     static_assert(detail::EmitsSolutions<Search>,
                   "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
-    if (solutions_ != nullptr) {
-      detail::append_json_line(*solutions_, solution);
+    if (has_solution_file_) {
+      records_->add_solution(solution);
     }
   }
   /// True if the job has `--solutions`.
-  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
+  [[nodiscard]] bool has_solution_file() const { return has_solution_file_; }
 
   /// Of all tasks that are spawned with `key` in this round, exactly one runs, on any node. They must be
   /// interchangeable. In a search with a Bag, `task` is a bag.
@@ -149,14 +149,14 @@ class TaskEnvironment {
     stack_storage_ = stack_storage;
   }
 
-  TaskEnvironment(const Round& round, detail::WorkerService* service, detail::Bytes* solutions,
+  TaskEnvironment(const Round& round, detail::WorkerService* service, bool has_solution_file,
                   detail::RecordBuffer* records)
-      : round_(&round), service_(service), solutions_(solutions), records_(records) {}
+      : round_(&round), service_(service), has_solution_file_(has_solution_file), records_(records) {}
 
  private:
   const Round* round_;
   detail::WorkerService* service_;
-  detail::Bytes* solutions_;
+  bool has_solution_file_;
   detail::RecordBuffer* records_;
   void* stack_storage_ = nullptr;
 };
@@ -168,10 +168,10 @@ class BagContext : public TaskEnvironment<Search> {
   using Result = typename Search::Result;
 
   BagContext(const detail::YieldCondition& condition, Result& result, const detail::RoundOf<Search>& round,
-             detail::WorkerService* service, detail::Bytes* solutions = nullptr,
+             detail::WorkerService* service, bool has_solution_file = false,
              detail::RecordBuffer* records = nullptr, detail::BoundState* bound_state = nullptr,
              detail::TaskControl* control = nullptr)
-      : TaskEnvironment<Search>(round, service, solutions, records),
+      : TaskEnvironment<Search>(round, service, has_solution_file, records),
         condition_(condition),
         result_(&result),
         bound_state_(bound_state),

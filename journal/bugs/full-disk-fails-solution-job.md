@@ -9,6 +9,6 @@
 **Fix.** The operation is repeated every 250 ms, while the backlog pauses the workers. An I/O error, or a takeover without space, fails the
 job after 10 s.
 
-**Cost.** A job whose output never fits waits, with a warning, instead of failing.
+**Cost.** A job whose output never fits waits, with a warning, instead of failing, and [is later suspended](solution-file-never-fits.md).
 
 **Test.** `test_solutions_wait_for_a_full_disk`.

@@ -9,9 +9,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 
 | Trigger and symptom | Cause | Test |
 |---|---|---|
-| One task emits about 200 million solutions. One healthy node after another is evicted, and the job does not end. | `ProgressSplitter` does not stage solutions in pieces, so the network thread encodes them as one log entry. | `test_task_with_very_many_solutions_evicts_no_node` (heavy) |
-| A task spawns several tasks of about half the size limit each. One healthy node after another is evicted, and the job does not end. | In one poll, `Victim::serve_thieves` takes a chunk for every waiting thief, and each is encoded three times. | `test_several_tasks_within_the_size_limit_evict_no_node` (heavy) |
-| `spawn_unique` with a task above the size limit. Healthy nodes are evicted in turn, instead of a failure with `task_too_large`. | Only published chunks are checked, and the network threads copy a keyed record whole. | `test_keyed_task_above_the_size_limit_evicts_no_node` (heavy) |
 
 ## A valid input is refused, or a report is incomplete
 
@@ -29,11 +26,8 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | Trigger and symptom | Cause | Test |
 |---|---|---|
 | A monitor's mount of the job directory hangs, and the members are silent for 50 ms during a read. The monitor neither replies nor times out while the mount hangs. | `ObjectConnection::check_silence` rereads the directory on the thread of the connection. | `test_monitor_replies_while_its_job_directory_hangs` |
-| A long task in a job with `--solutions`. The tasks behind it on its worker reach no other worker until it ends. | `SearchBag::allows_inspection` is false with a solution file. | `test_tasks_behind_a_long_task_reach_a_joiner_with_a_solution_file` |
 | In a worker process, and so in Python, a long task follows tasks that have called `add`. Reads lack those updates until the long task ends, beyond 10 s. | `ProxyBag` cannot be inspected, so `publish_if_in_long_task` publishes nothing. | `test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s` |
 | A client writes a register that a task of a busy node has just updated. The write takes up to 5 s, instead of under 1 s. | `DeferredFlusher::poll` sends the confirmation of a busy node only at every fifth checkpoint. | `test_write_after_the_update_of_a_task_takes_about_a_second` |
-| The partial results of running instances exceed 4 MiB together. Later instances get no line in `instances.jsonl` while those run. | `limit_encoded_size` fills each report in the order of the indices. | `test_small_instance_gets_its_line_while_large_ones_run` |
-| Instances with a slow `make_search`, on many workers. Their lines come late: by tens of seconds with 1 s and 32 workers. | `describe_instance` constructs the search of every running instance on one node, to format its bound. | `test_slow_make_search_delays_no_instance_line` |
 | A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
 | A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
 

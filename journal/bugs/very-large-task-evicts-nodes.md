@@ -26,4 +26,4 @@ A task that ends before any publication contains it is not refused, and one that
 
 ## Test
 
-`test_very_large_task_evicts_no_node` scales the case down to 300 MiB and a lease of 250 ms.
+The limit did not prevent all evictions, and [was replaced](large-data-evicts-nodes.md), together with its test, which required the failure for 300 MiB and a lease of 250 ms.

@@ -15,6 +15,9 @@ from ._tasks import dump_exception, load_task
 if TYPE_CHECKING:
     from ._job import Job
 
+# At each end of a long traceback. The runtime would shorten one of over 128 KiB.
+KEPT_TEXT_LENGTH = 15_000
+
 # Set in the processes of a job.
 exception_directory: Path | None = None
 
@@ -57,6 +60,8 @@ def record_exception(exception: BaseException, trace: TracebackType | None) -> s
     """Return the text that fails the job. Store `exception` under that text if it can be pickled."""
     text = "".join(traceback.format_exception(type(exception), exception, trace)).rstrip()
     text = f"{type(exception).__name__} in Python\n{text}".encode(errors="backslashreplace").decode()
+    if (omitted_count := len(text) - 2 * KEPT_TEXT_LENGTH) > 0:
+        text = f"{text[:KEPT_TEXT_LENGTH]} [{omitted_count} characters omitted] {text[-KEPT_TEXT_LENGTH:]}"
     with contextlib.suppress(Exception):  # The text alone serves the caller too.
         assert exception_directory is not None
         path = exception_directory / f"exception-{hashlib.sha256(text.encode()).hexdigest()[:16]}"

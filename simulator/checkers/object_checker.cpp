@@ -70,7 +70,7 @@ std::vector<CapturedObject> list_objects(ObjectStore& store) {
   std::vector<CapturedObject> objects;
   const std::unique_ptr<StateCapture> capture = store.capture_state();
   capture->read_piece();  // The summary.
-  while (const std::optional<Bytes> piece = capture->read_piece()) {
+  while (const std::optional<SplicedBytes> piece = capture->read_piece()) {
     for (Decoder decoder(*piece); !decoder.get_remainder().empty();) {
       objects.push_back(decoder.read<CapturedObject>());
     }

@@ -37,7 +37,7 @@ std::uint64_t find_count(const ShardState::ChannelCounts& counts, ShardId peer) 
 
 ShardState::OutboxEntry read_outbox_entry(ShardId target, const OutboxItem& item, const Workload& workload) {
   ShardState::OutboxEntry entry{.target = target, .sequence = item.sequence};
-  const auto payload = decode<TaskPayload>(item.payload.get_view());
+  const auto payload = decode<TaskPayload>(join_splices(item.payload).get_view());
   if (const auto* chunks = std::get_if<std::vector<Chunk>>(&payload)) {
     for (const Chunk& chunk : *chunks) {
       entry.tasks += sum_chunk(chunk, workload);

@@ -229,7 +229,7 @@ void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
     return;
   }
   for (const Bytes& piece : stored.pieces.at(shard)) {
-    load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+    load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = SharedBytes(piece)});
   }
   for (ClientLogRecord& record : directory_->list_records(snapshot.run_number, shard)) {
     if (load_events_.back().second.records.empty() || random_->draw_boolean(0.1)) {

@@ -39,7 +39,7 @@ void restart_sent_bound(const View& view, const Primary& primary) {
     if (const ShardConfig* config = view.find_shard(target);
         config != nullptr && config->kind == ShardKind::tasks) {
       for (const OutboxItem& item : outbox) {
-        machine.record_sent_payload(decode<TaskPayload>(item.payload.get_view()));
+        machine.record_sent_payload(decode<TaskPayload>(item.payload));
       }
     }
   }
@@ -85,6 +85,11 @@ void BoundTracker::on_view(const TreePosition& position, bool is_initiator) {
   }
 }
 
+void BoundTracker::set_stored_result(SharedBytes result) {
+  has_new_stored_result_ |= result != stored_result_;
+  stored_result_ = std::move(result);
+}
+
 bool BoundTracker::poll_final_report() {
   final_report_start_time_ = std::min(final_report_start_time_, context_.get_time());
   const Duration timeout = result_size_ > piece_bytes ? large_final_report_timeout : final_report_timeout;
@@ -99,6 +104,7 @@ void BoundTracker::poll() {
   strand_.run_completions();
   if (is_initiator_ && !wave_.is_running() && strand_.has_finished(strand_.get_last_ticket()) &&
       context_.is_due(last_wave_time_ + get_interval())) {
+    has_new_stored_result_ = false;
     wave_.start_wave({.is_second_wave = false,
                       .reported_epoch = reported_epoch_,
                       .stored_result = {},
@@ -114,8 +120,9 @@ Duration BoundTracker::get_interval() const {
   }
   const Duration max_interval =
       view.is_stopping() ? min_interval : 10ms * std::clamp<std::int64_t>(std::ssize(view.members), 25, 100);
+  // What was stored is not sent again, so it needs no pause.
   return std::clamp((last_wave_time_ - start_time_) / reports_per_age, min_interval, max_interval) +
-         (interval_per_result_byte * static_cast<std::int64_t>(result_size_));
+         (interval_per_result_byte * static_cast<std::int64_t>(has_new_stored_result_ ? 0 : result_size_));
 }
 
 std::optional<BoundTracker::Summary> BoundTracker::summarize_node(const Query& query) {

@@ -42,8 +42,8 @@ class BoundTracker {
   void poll();
 
   /// Each node adds `result` to those of its shards in the initiator's further waves. It tells the reporter
-  /// what the job directory has already.
-  void set_stored_result(SharedBytes result) { stored_result_ = std::move(result); }
+  /// what the job directory has already, and what it lacks.
+  void set_stored_result(SharedBytes result);
 
   /// The latest report that this node has made as the initiator.
   [[nodiscard]] const std::optional<ProgressReport>& get_report() const { return report_; }
@@ -76,8 +76,9 @@ class BoundTracker {
   std::unique_ptr<Summary> read_summary_;
   std::vector<std::pair<ShardId, LogIndex>> read_indices_;
   SharedBytes stored_result_;
-  std::size_t result_size_ = 0;  ///< In the latest second wave.
-  SnapshotId snapshot_ = 0;      ///< The latest that has started.
+  bool has_new_stored_result_ = false;  ///< Since the start of the latest wave.
+  std::size_t result_size_ = 0;         ///< In the latest second wave.
+  SnapshotId snapshot_ = 0;             ///< The latest that has started.
   Epoch snapshot_epoch_ = 0;
   Epoch reported_epoch_ = 0;
   Time final_report_start_time_ = never;

@@ -11,6 +11,9 @@ constexpr Duration relay_delay = std::chrono::milliseconds(15);
 /// A thief gets this part of the difference of the loads. With a half, victims soon run short in turn.
 constexpr std::uint64_t share_divisor = 3;
 
+/// One poll serves no further thief beyond this size, since the network thread copies small chunks.
+constexpr std::size_t max_served_size = std::size_t{8} << 20U;
+
 }  // namespace
 
 Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers,
@@ -156,7 +159,12 @@ void Victim::serve_thieves(std::uint64_t pending_size) {
   std::ranges::stable_sort(thieves_, {}, &WaitingThief::hop_count);
   std::vector<StolenChunks> transfers;
   std::uint32_t waiting_worker_count = count_waiting_workers();
+  std::size_t served_size = 0;
   for (const WaitingThief& thief : thieves_) {
+    if (served_size >= max_served_size) {
+      context_.schedule_after(std::chrono::microseconds(1));
+      break;
+    }
     const std::uint64_t surplus = pending_size - std::min(pending_size, thief.load);
     std::vector<Chunk> chunks =
         workers_.withdraw_chunks({.thief_worker_count = thief.worker_count,
@@ -164,6 +172,9 @@ void Victim::serve_thieves(std::uint64_t pending_size) {
                                   .target_size = surplus / (thief.is_scatter_target ? 2 : share_divisor)});
     if (chunks.empty()) {
       break;
+    }
+    for (const Chunk& chunk : chunks) {
+      served_size += std::min(chunk.bytes.size(), min_zero_copy_size);
     }
     transfers.push_back({.target = thief.shard, .chunks = std::move(chunks)});
     waiting_worker_count -= thief.worker_count;

@@ -5,6 +5,7 @@ lifeline_add_layer(instances
     instance_bag.cpp
     instance_file.cpp
     instance_list.cpp
+    instance_report.cpp
     instance_reporter.cpp
     instance_results.cpp
     instance_set.cpp task_write_detector.cpp

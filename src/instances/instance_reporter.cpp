@@ -3,76 +3,78 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "lifeline/detail/codec.hpp"
+#include "instances/instance_report.hpp"
 #include "lifeline/detail/parallel_loop.hpp"
+#include "os/system.hpp"
 #include "storage/progress_file.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t max_reported_size = std::size_t{4} << 20U;
+/// The large results of running instances get this part of a report, since each byte delays the next one.
+constexpr std::size_t running_size_divisor = 32;
+
+/// Lines wait for the descriptions, so constructing searches only for those takes at most a tenth of the
+/// time, with a burst of a tenth of `construction_credit_duration`.
+constexpr int construction_time_divisor = 10;
+constexpr Duration construction_credit_duration = std::chrono::seconds(2);
 
 /// Returns nothing if the instance has ended.
 std::optional<BoundRank> find_pending_bound(const InstanceResult& result) {
   return result.line.empty() ? result.ledger.find_pending_bound() : std::nullopt;
 }
 
-void erase_stored_instances(InstanceResults& results) {
-  for (const auto& [begin, end] : results.stored_ranges) {
-    results.instances.erase(results.instances.lower_bound(begin), results.instances.lower_bound(end));
-  }
-}
-
-/// R315: a report without some publications of an instance is still right.
-void limit_encoded_size(InstanceResults& results) {
-  std::size_t size = 0;
-  std::erase_if(results.instances, [&size](const auto& instance) {
-    const std::size_t instance_size = size < max_reported_size ? encode(instance).size() : max_reported_size;
-    const bool is_omitted = instance_size >= max_reported_size;
-    size += is_omitted ? 0 : instance_size;
-    return is_omitted;
-  });
-}
-
 }  // namespace
 
 Bytes InstanceReporter::abridge_results(const std::vector<SharedBytes>& results, BytesView /*incumbent*/,
                                         std::size_t max_size) const {
-  InstanceResults total;
+  InstanceReport total;
   for (const SharedBytes& result : results) {
-    total.merge_results(InstanceResults::decode_results(result.get_view()), *instances_->get_prototype());
+    total.merge_report(InstanceReport::decode_report(result.get_view()), *instances_->get_prototype());
   }
-  erase_stored_instances(total);
+  total.erase_stored_instances();
   if (max_size < SIZE_MAX) {
-    limit_encoded_size(total);
+    total.limit_size(max_size / running_size_divisor);
   }
-  return total.encode_results();
+  return total.encode_report();
 }
 
 SearchProgress InstanceReporter::report_progress(const Phase& /*phase*/, BytesView result,
                                                  ProgressBounds bounds) const {
-  const InstanceResults total = InstanceResults::decode_results(result);
-  std::vector<std::string> lines;
-  std::vector<std::string> descriptions;
-  Programs programs;
-  for (const auto& [index, instance] : total.instances) {
-    if (const std::optional<BoundRank> bound = find_pending_bound(instance)) {
-      // Only `sequential`, which runs one instance at a time, has a `pending_bound`.
-      descriptions.push_back(
-          describe_instance(index, instance, std::max(*bound, bounds.pending_bound), programs));
-    } else {
-      lines.push_back(format_line(index, instance));
-    }
-  }
-  std::size_t ended_count = lines.size();
-  for (const auto& [begin, end] : total.stored_ranges) {
+  const InstanceReport report = InstanceReport::decode_report(result);
+  std::size_t ended_count = 0;
+  for (const auto& [begin, end] : report.results.stored_ranges) {
     ended_count += end - begin;
   }
+  std::vector<InstanceIndex> complete_indices;
+  std::vector<InstanceIndex> requested_indices;
+  std::vector<std::string> descriptions;
+  Programs programs;
+  for (const auto& [index, instance] : report.results.instances) {
+    const auto omitted_size = report.omitted_sizes.find(index);
+    const bool has_result = omitted_size == report.omitted_sizes.end();
+    if (const std::optional<BoundRank> bound = find_pending_bound(instance)) {
+      std::string text = fmt::format(R"({{"index":{},"task_count":{}}})", index, instance.task_count);
+      // Only `sequential`, which runs one instance at a time, has a `pending_bound`.
+      descriptions.push_back(has_result ? add_bounds(std::move(text), index, instance,
+                                                     std::max(*bound, bounds.pending_bound), programs)
+                                        : std::move(text));
+      continue;
+    }
+    ++ended_count;
+    if (has_result || !instance.line.empty()) {
+      complete_indices.push_back(index);
+    } else if (omitted_size->second <= max_reported_instance_size) {
+      requested_indices.push_back(index);
+    }
+  }
+  const std::vector<std::string> lines = format_lines(complete_indices, report.results);
   const std::scoped_lock lock(mutex_);
   running_programs_.swap(programs);
-  return {.instances = fmt::format(R"({{"count":{},"ended_count":{},"running":[{}]}})",
-                                   instances_->get_count(), ended_count, fmt::join(descriptions, ",")),
+  return {.instances = fmt::format(R"({{"count":{},"ended_count":{},"running":[{}]{}}})",
+                                   instances_->get_count(), ended_count, fmt::join(descriptions, ","),
+                                   format_requested_member(requested_indices)),
           .ended_instances = lines.empty() ? "" : fmt::format("[{}]", fmt::join(lines, ","))};
 }
 
@@ -83,15 +85,25 @@ Proposal InstanceReporter::evaluate_proposal(std::string_view /*json_text*/) con
 
 std::string InstanceReporter::format_final_result(BytesView result) const {
   const InstanceResults total = InstanceResults::decode_results(result);
-  std::vector<std::string> lines(instances_->get_count());
-  run_parallel_loop(lines.size(), [&](std::size_t index) {
-    const auto instance = total.instances.find(static_cast<InstanceIndex>(index));
-    check_invariant(instance != total.instances.end() && !find_pending_bound(instance->second),
-                    "every instance has ended once no task remains");
-    lines[index] = format_line(instance->first, instance->second);
-  });
+  std::vector<InstanceIndex> indices;
+  for (const auto& [index, instance] : total.instances) {
+    if (!find_pending_bound(instance)) {
+      indices.push_back(index);
+    }
+  }
+  check_invariant(indices.size() == instances_->get_count(), "every instance has ended once no task remains");
+  const std::vector<std::string> lines = format_lines(indices, total);
   return fmt::format(R"({{"instance_count":{},"failed_count":{},"instances":[{}]}})", lines.size(),
                      std::ranges::count_if(lines, is_failed_line), fmt::join(lines, ","));
+}
+
+std::vector<std::string> InstanceReporter::format_lines(const std::vector<InstanceIndex>& indices,
+                                                        const InstanceResults& results) const {
+  std::vector<std::string> lines(indices.size());
+  run_parallel_loop(lines.size(), [&](std::size_t position) {
+    lines[position] = format_line(indices[position], results.instances.at(indices[position]));
+  });
+  return lines;
 }
 
 std::string InstanceReporter::format_line(InstanceIndex index, const InstanceResult& result) const {
@@ -111,16 +123,30 @@ std::string InstanceReporter::format_line(InstanceIndex index, const InstanceRes
   return formatted_lines_.try_emplace(index, std::move(line)).first->second;
 }
 
-std::string InstanceReporter::describe_instance(InstanceIndex index, const InstanceResult& result,
-                                                BoundRank pending_bound, Programs& programs) const {
-  std::string text = fmt::format(R"({{"index":{},"task_count":{}}})", index, result.task_count);
-  if (!instances_->get_prototype()->find_progress_reporter()) {
-    return text;
+std::shared_ptr<const Program> InstanceReporter::find_running_program(InstanceIndex index) const {
+  const Time start_time = get_monotonic_time();
+  if (const std::scoped_lock lock(mutex_);
+      start_time < construction_time_ && !instances_->has_program(index)) {
+    return nullptr;
   }
+  std::shared_ptr<const Program> program = instances_->acquire_program(index, false);
+  const std::scoped_lock lock(mutex_);
+  construction_time_ = std::max(construction_time_, start_time - construction_credit_duration) +
+                       (construction_time_divisor * (get_monotonic_time() - start_time));
+  return program;
+}
+
+std::string InstanceReporter::add_bounds(std::string text, InstanceIndex index, const InstanceResult& result,
+                                         BoundRank pending_bound, Programs& programs) const {
   try {
-    const Program& program = *(programs[index] = instances_->acquire_program(index, false));
-    return add_progress_members(text, program.find_progress_reporter()->report_progress(
-                                          {}, result.results.combine_parts(program), {pending_bound}));
+    const std::shared_ptr<const Program> program =
+        instances_->get_prototype()->find_progress_reporter() ? find_running_program(index) : nullptr;
+    if (!program) {
+      return text;
+    }
+    programs[index] = program;
+    return add_progress_members(text, program->find_progress_reporter()->report_progress(
+                                          {}, result.results.combine_parts(*program), {pending_bound}));
   } catch (...) {
     return text;  // The end of the instance runs the same code, and reports its error.
   }

@@ -6,6 +6,7 @@
 
 #include "instances/instance_results.hpp"
 #include "instances/instance_set.hpp"
+#include "wire/types.hpp"
 
 namespace lifeline::detail {
 
@@ -15,8 +16,7 @@ class InstanceReporter final : public ProgressReporter {
   explicit InstanceReporter(std::shared_ptr<const InstanceSet> instances)
       : instances_(std::move(instances)) {}
 
-  /// Omits the stored instances. With `max_size` below SIZE_MAX, it leaves those beyond 4 MiB to later
-  /// reports.
+  /// Omits the stored instances. With `max_size` below SIZE_MAX, it calls InstanceReport::limit_size().
   [[nodiscard]] Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
                                       std::size_t max_size) const override;
   [[nodiscard]] SearchProgress report_progress(const Phase& phase, BytesView result,
@@ -31,13 +31,19 @@ class InstanceReporter final : public ProgressReporter {
 
   /// Requires an instance that has ended. Runs `report` once for each instance that has spread.
   [[nodiscard]] std::string format_line(InstanceIndex index, const InstanceResult& result) const;
-  [[nodiscard]] std::string describe_instance(InstanceIndex index, const InstanceResult& result,
-                                              BoundRank pending_bound, Programs& programs) const;
+  [[nodiscard]] std::vector<std::string> format_lines(const std::vector<InstanceIndex>& indices,
+                                                      const InstanceResults& results) const;
+  /// Returns null if the search would have to be constructed, and others have used up the time for that.
+  [[nodiscard]] std::shared_ptr<const Program> find_running_program(InstanceIndex index) const;
+  /// Adds the incumbent and the bound of a running instance to the JSON object `text`, if it can.
+  [[nodiscard]] std::string add_bounds(std::string text, InstanceIndex index, const InstanceResult& result,
+                                       BoundRank pending_bound, Programs& programs) const;
 
   std::shared_ptr<const InstanceSet> instances_;
   mutable std::mutex mutex_;
   mutable std::map<InstanceIndex, std::string> formatted_lines_;
   mutable Programs running_programs_;  ///< Those of the latest report, which the next one needs again.
+  mutable Time construction_time_{};   ///< From this time on, find_running_program() may construct a search.
 };
 
 }  // namespace lifeline::detail

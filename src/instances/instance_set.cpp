@@ -124,6 +124,12 @@ std::shared_ptr<const Program> InstanceSet::acquire_program(InstanceIndex index,
   return program;
 }
 
+bool InstanceSet::has_program(InstanceIndex index) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = programs_.find(index);
+  return entry != programs_.end() && !entry->second.expired();
+}
+
 std::shared_ptr<Program> InstanceSet::make_program(InstanceIndex index, ProblemRole role) const {
   std::shared_ptr<Program> program = prototype_->make_instance_program(role);
   program->load_problem(list_.get_problem(index));

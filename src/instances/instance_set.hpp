@@ -40,6 +40,9 @@ class InstanceSet {
   /// cannot be an instance. If `is_recurring`, the program stays for a while after its last use.
   [[nodiscard]] std::shared_ptr<const Program> acquire_program(InstanceIndex index, bool is_recurring) const;
 
+  /// Whether this process has the program of the instance, or is constructing it.
+  [[nodiscard]] bool has_program(InstanceIndex index) const;
+
  private:
   [[nodiscard]] std::shared_ptr<Program> make_program(InstanceIndex index, ProblemRole role) const;
   [[nodiscard]] std::uint64_t compute_fingerprint(InstanceIndex index, ProblemRole role) const;

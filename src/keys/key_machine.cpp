@@ -34,14 +34,18 @@ using KeyPiece = std::variant<KeySummary, std::vector<StoredBlock>>;
 /// Filtering this much takes about a millisecond.
 constexpr std::size_t filtered_bytes_per_command = 4 * piece_bytes;
 
+/// A record with a key of this size is stored as it is, with its task, since that needs no copy.
+constexpr std::size_t min_shared_key_size = 4 * min_zero_copy_size;
+
 /// Returns the keys and costs of `block` that lie in `range`, each in its shortest format.
 RecordBlocks extract_keys(const RecordBlock& block, HashRange range) {
   if (block.format == RecordFormat::words && range.depth == 0) {
     return {block};
   }
+  RecordBlocks blocks;
   BlockWriter words(RecordFormat::words);
   BlockWriter other_keys(RecordFormat::general);
-  visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView /*encoding*/) {
+  visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView encoding) {
     if (record.has_word_key()) {
       // Without a branch, since half of the keys are in the range.
       const bool is_in_range =
@@ -50,10 +54,13 @@ RecordBlocks extract_keys(const RecordBlock& block, HashRange range) {
       std::memcpy(output, record.key.data(), word_size);
       words.commit_record(output + (word_size * static_cast<std::size_t>(is_in_range)));
     } else if (range.depth == 0 || range.contains(hash_key(record.key))) {
-      other_keys.add_record({.key = record.key, .cost = record.cost});
+      if (record.key.size() < min_shared_key_size) {
+        other_keys.add_record({.key = record.key, .cost = record.cost});
+      } else {
+        blocks.push_back({.format = block.format, .bytes = SharedBytes::retain_range(encoding)});
+      }
     }
   });
-  RecordBlocks blocks;
   words.move_blocks(blocks);
   other_keys.move_blocks(blocks);
   return blocks;
@@ -66,7 +73,7 @@ class KeyCapture final : public CopyableCapture<KeyCapture> {
              std::deque<StoredBlock> blocks)
       : summary_(summary), range_(range), unfiltered_(std::move(unfiltered)), blocks_(std::move(blocks)) {}
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (const std::optional<KeySummary> summary = std::exchange(summary_, std::nullopt)) {
       return encode(KeyPiece(*summary));
     }
@@ -85,7 +92,7 @@ class KeyCapture final : public CopyableCapture<KeyCapture> {
     for (; size < piece_bytes && !blocks_.empty(); blocks_.pop_front()) {
       size += blocks.emplace_back(std::move(blocks_.front())).block.bytes.size();
     }
-    return encode(KeyPiece(std::move(blocks)));
+    return encode_spliced(KeyPiece(std::move(blocks)));
   }
 
  private:
@@ -97,7 +104,7 @@ class KeyCapture final : public CopyableCapture<KeyCapture> {
 
 }  // namespace
 
-void KeyMachine::apply_command(BytesView command, ChannelWriter& channels) {
+void KeyMachine::apply_command(const SplicedBytes& command, ChannelWriter& channels) {
   auto [phase_index, winners, release, drops_pending_tasks] = decode<KeyCommand>(command);
   check_invariant(phase_index >= summary_.phase_index, "a partition never returns to an earlier phase");
   if (std::exchange(summary_.phase_index, phase_index) != phase_index) {
@@ -130,10 +137,17 @@ void KeyMachine::store_keys(const RecordBlock& block, HashRange range) {
 void KeyMachine::release_tasks(const TaskRelease& release, ChannelWriter& channels) {
   check_invariant(release.block_count <= pending_.get_blocks().size(), "a release names only pending blocks");
   std::vector<Chunk> chunks;
-  while (chunks.size() < release.block_count) {
+  for (std::uint64_t index = 0; index < release.block_count; ++index) {
     const RecordBlock block = pending_.pop_block();
-    chunks.push_back({.id = {.origin = release.chunk_origin, .sequence = ++summary_.chunk_count},
-                      .bytes = SharedBytes(make_record_chunk(block.format, block.bytes.get_view()))});
+    const ChunkId id{.origin = release.chunk_origin, .sequence = ++summary_.chunk_count};
+    if (block.bytes.size() < min_zero_copy_size) {
+      chunks.push_back(
+          {.id = id, .bytes = SharedBytes(make_record_chunk(block.format, block.bytes.get_view()))});
+    } else {
+      const SharedBytes header(make_record_chunk(block.format, {}));
+      send_spliced_chunk(release.target, id, {header, {{.offset = header.size(), .bytes = block.bytes}}},
+                         summary_.counters, channels);
+    }
     store_keys(block, unfiltered_pending_bytes_ > 0 ? range_ : HashRange());
     unfiltered_pending_bytes_ -= std::min(unfiltered_pending_bytes_, block.bytes.size());
   }

@@ -40,7 +40,7 @@ class KeyMachine final : public ShardMachine {
  public:
   explicit KeyMachine(Executor& executor = get_inline_executor()) : executor_(&executor) {}
 
-  void apply_command(BytesView command, ChannelWriter& channels) override;
+  void apply_command(const SplicedBytes& command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
   [[nodiscard]] ShardSize get_size() const override;

@@ -87,7 +87,7 @@ void KeyStreams::schedule_stream(const Stream& stream) {
 void KeyStreams::copy_blocks() {
   for (auto& [partition, stream] : streams_) {
     for (FlightBlock& block : stream.blocks) {
-      block.records.bytes = SharedBytes(Bytes(block.records.bytes.get_view()));
+      block.records.bytes = SharedBytes::retain_range(block.records.bytes.get_view());
     }
   }
 }

@@ -200,11 +200,12 @@ void PartitionServer::submit_command(KeyCommand command) {
   Bytes bytes;
   std::size_t max_size = sizeof(KeyCommand);
   for (const RecordBlock& block : command.winners) {
-    max_size += 1 + max_length_size + block.bytes.size();
+    max_size += 1 + max_length_size + (block.bytes.size() < min_zero_copy_size ? block.bytes.size() : 0);
   }
   bytes.reserve(max_size);
-  Encoder(bytes).write(command);
-  primary_.submit_command(std::move(bytes), Urgency::immediate);
+  Splices splices;
+  Encoder(bytes, &splices).write(command);
+  primary_.submit_command({SharedBytes(std::move(bytes)), std::move(splices)}, Urgency::immediate);
 }
 
 bool PartitionServer::is_idle() const {

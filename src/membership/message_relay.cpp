@@ -11,7 +11,7 @@ constexpr std::size_t bundle_bytes = std::size_t{64} << 10U;
 constexpr std::size_t max_outbox_bytes = std::size_t{8} << 20U;
 
 std::size_t get_size(const RelayedMessage& message) {
-  return sizeof(RelayedMessage) + message.body.size();
+  return sizeof(RelayedMessage) - sizeof(Splices) + message.body.size();
 }
 
 }  // namespace
@@ -82,11 +82,10 @@ bool MessageRelay::has_capacity(NodeId hop) const {
   return entry == outboxes_.end() || entry->second.byte_count < bundle_bytes;
 }
 
-void MessageRelay::send_message(NodeId destination, MessageType type, Bytes body) {
-  queue_message(choose_first_hop(destination), {.type = type,
-                                                .origin = context_.get_self(),
-                                                .destination = destination,
-                                                .body = SharedBytes(std::move(body))});
+void MessageRelay::send_message(NodeId destination, MessageType type, SplicedBytes body) {
+  queue_message(
+      choose_first_hop(destination),
+      {.type = type, .origin = context_.get_self(), .destination = destination, .body = std::move(body)});
   context_.wake_at(context_.get_time());
 }
 
@@ -109,7 +108,7 @@ void MessageRelay::on_bundle(const Sender& sender, RelayBundle bundle) {
       messenger_.dispatch_message(
           message.type,
           {.id = origin->id, .epoch = sender.epoch, .address = origin->process.address, .is_relayed = true},
-          Decoder(message.body.get_view()));
+          Decoder(message.body));
     } else if (outboxes_[message.destination].byte_count < max_outbox_bytes) {
       context_.trace_branch("message_relayed");
       const NodeId destination = message.destination;

@@ -13,7 +13,7 @@ struct RelayedMessage {
   MessageType type{};
   NodeId origin = NodeId::none;
   NodeId destination = NodeId::none;
-  SharedBytes body;
+  SplicedBytes body;
 };
 
 /// Its recipient handles it in a view that is at least as new as those of all its origins.
@@ -34,7 +34,7 @@ class MessageRelay {
   void on_view();
 
   /// Requires that `destination` is another member.
-  void send_message(NodeId destination, MessageType type, Bytes body);
+  void send_message(NodeId destination, MessageType type, SplicedBytes body);
 
   /// Returns the relay for `destination`, or `destination` itself if it needs none or both are silent.
   /// Of two relays, it avoids one that is slow, or shares its host with the coordinator.

@@ -46,7 +46,7 @@ bool Messenger::is_relayed(NodeId recipient, MessageType type) const {
          recipient != context_.get_self() && context_.get_view().find_member(recipient) != nullptr;
 }
 
-void Messenger::relay_message(NodeId recipient, MessageType type, Bytes body) {
+void Messenger::relay_message(NodeId recipient, MessageType type, SplicedBytes body) {
   relay_->send_message(recipient, type, std::move(body));
 }
 

@@ -81,7 +81,7 @@ class Messenger {
   template <typename Message>
   void send_indirectly(NodeId recipient, const Message& message) {
     if (is_relayed(recipient, Message::type)) {
-      relay_message(recipient, Message::type, encode(message));
+      relay_message(recipient, Message::type, encode_spliced(message));
     } else {
       send(recipient, message);
     }
@@ -100,7 +100,7 @@ class Messenger {
   void send_unless_in_transit(NodeId recipient, const Message& message, Time& send_time) {
     if (send_time == never ||
         (get_echoed_time(recipient) > send_time && !flow_control_.is_in_transit(send_time, recipient)) ||
-        encode(message).size() <= max_repeated_size) {
+        encode_spliced(message).size() <= max_repeated_size) {
       send_time = context_.get_time();
       send(recipient, message);
     } else {
@@ -153,7 +153,7 @@ class Messenger {
   static constexpr std::size_t max_repeated_size = 1400;
 
   [[nodiscard]] bool is_relayed(NodeId recipient, MessageType type) const;
-  void relay_message(NodeId recipient, MessageType type, Bytes body);
+  void relay_message(NodeId recipient, MessageType type, SplicedBytes body);
   void on_echo_request(const Sender& sender, EchoRequest request);
   void on_echo_reply(const Sender& sender, const EchoReply& reply);
 

@@ -63,6 +63,8 @@ void TimelineSampler::poll() {
     if (std::exchange(observed_progress_, report->progress) != report->progress) {
       observer_->on_search_report(*report);
     }
+  }
+  if (is_initiator_ && observer_ != nullptr && report && !report->progress.instances.empty()) {
     bound_tracker_.set_stored_result(observer_->get_stored_result());
   }
   if (is_initiator_ && observer_ != nullptr && !wave_.is_running() && context_.is_due(next_wave_time_)) {

@@ -59,7 +59,7 @@ class PendingCapture final : public StateCapture {
 
   [[nodiscard]] bool is_ready() const override { return source_->is_ready; }
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (!reader_) {
       check_invariant(is_ready(), "a capture is read only once it is ready");
       reader_ = source_->capture->clone();
@@ -142,7 +142,7 @@ void ObjectMachine::run_operation(const Predicate& is_brief, std::size_t byte_co
       byte_count);
 }
 
-void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
+void ObjectMachine::apply_command(const SplicedBytes& command, ChannelWriter& channels) {
   auto request = decode<ObjectRequest>(command);
   if (request.kind == ObjectRequest::Kind::forward_updates) {
     for (auto& [home, batch] : decode<ForwardedUpdates>(request.operations.get_view())) {

@@ -21,7 +21,7 @@ class ObjectMachine final : public ShardMachine {
 
   explicit ObjectMachine(Executor& executor);
 
-  void apply_command(BytesView command, ChannelWriter& channels) override;
+  void apply_command(const SplicedBytes& command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
   [[nodiscard]] ShardSize get_size() const override { return {.overhead_bytes = shared_->overhead_bytes}; }

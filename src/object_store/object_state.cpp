@@ -52,7 +52,7 @@ class SessionCapture final : public CopyableCapture<SessionCapture> {
   SessionCapture(Bytes header, std::vector<SessionEntry> sessions)
       : header_(std::move(header)), sessions_(std::move(sessions)) {}
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (header_ || sessions_.empty()) {
       return std::exchange(header_, std::nullopt);
     }
@@ -75,9 +75,9 @@ class ConcatenatedCapture final : public CopyableCapture<ConcatenatedCapture> {
     (parts_.emplace_back(std::move(parts)), ...);
   }
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     for (; !parts_.empty(); parts_.pop_front()) {
-      if (std::optional<Bytes> piece = parts_.front()->read_piece()) {
+      if (std::optional<SplicedBytes> piece = parts_.front()->read_piece()) {
         return piece;
       }
     }

@@ -8,6 +8,7 @@
 
 #include "membership/messenger.hpp"
 #include "object_store/page_capture.hpp"
+#include "wire/error_text.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -58,7 +59,7 @@ class StoreCapture final : public CopyableCapture<StoreCapture> {
   StoreCapture(Bytes summary, std::vector<GroupPages> groups, const Disposer& dispose)
       : summary_(std::move(summary)), groups_(share_until_disposal(dispose, std::move(groups))) {}
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (summary_ || group_index_ == groups_->size()) {
       return std::exchange(summary_, std::nullopt);
     }
@@ -347,7 +348,7 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception& error) {
-    result_ = error.what();
+    result_ = shorten_error_text(error.what());
   } catch (...) {
     result_ = "the exception is not derived from std::exception";
   }
@@ -542,7 +543,8 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
     try {
       throw_object_error(result.status, result.status == CallStatus::operation_failed ? result.bytes : "");
     } catch (const ObjectError& error) {
-      summary_.failure = std::string("a task's `add` or `propose` failed with ") + error.what();
+      summary_.failure =
+          std::string("a task's `add` or `propose` failed with ") + shorten_error_text(error.what());
     }
   });
 }

@@ -16,7 +16,7 @@ class PageCapture final : public CopyableCapture<PageCapture> {
   explicit PageCapture(std::shared_ptr<const GroupTables> tables)
       : tables_(std::move(tables)), table_(tables_->begin()) {}
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (table_ == tables_->end()) {
       return std::nullopt;
     }

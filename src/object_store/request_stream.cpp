@@ -8,6 +8,8 @@ namespace {
 
 constexpr int query_pause_lease_count = 8;
 constexpr int renewal_lease_count = 2;
+/// R82: if its acknowledgement was lost, a session with large replies can expire after eight idle leases.
+constexpr int acknowledged_session_lease_count = 4;
 constexpr std::size_t max_batch_count = 4;
 constexpr std::size_t max_batch_size = std::size_t{64} << 10U;
 
@@ -104,7 +106,9 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
                          RequestSender& sender) {
   const Duration retry_interval = settings.lease / 16;
   const Duration stall_timeout = std::max(retry_interval, settings.tolerated_stall);
-  if (batches_.empty() && now - session_use_time_ > settings.lease * (session_lease_count / 2)) {
+  const int max_idle_lease_count =
+      has_unconfirmed_acknowledgement_ ? acknowledged_session_lease_count : session_lease_count / 2;
+  if (batches_.empty() && now - session_use_time_ > settings.lease * max_idle_lease_count) {
     session_ = 0;
   }
   const bool is_new_term = std::exchange(term_, route.term) != route.term;
@@ -126,6 +130,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
                              now - session_use_time_ >= settings.lease * renewal_lease_count;
   if (needs_renewal || needs_acknowledgement()) {
     session_use_time_ = now;
+    has_unconfirmed_acknowledgement_ |= !needs_renewal;
     unacknowledged_bytes_ = needs_renewal ? unacknowledged_bytes_ : 0;
     sender.send_request(route, {.kind = Kind::acknowledgement,
                                 .shard_index = shard_index_,
@@ -244,6 +249,7 @@ void RequestStream::complete_batches(const ResultHandler& on_result) {
   while (!batches_.empty() && batches_.front().results) {
     const Batch answered = std::move(batches_.front());
     batches_.pop_front();
+    has_unconfirmed_acknowledgement_ &= !answered.needs_session || answered.request.lowest_outstanding == 0;
     has_shard_split_ |= answered.results->empty();
     unacknowledged_bytes_ += answered.needs_session ? answered.results->size() : 0;
     const BytesView results =

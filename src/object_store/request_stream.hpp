@@ -127,6 +127,7 @@ class RequestStream {
   bool has_new_result_ = false;             ///< Since calls were last requeued.
   Time requeue_time_{};
   std::size_t unacknowledged_bytes_ = 0;
+  bool has_unconfirmed_acknowledgement_ = false;  ///< Until a later batch of a session is answered.
   std::deque<CallPointer> queue_;
   std::deque<Batch> batches_;
   std::uint64_t last_request_id_ = 0;

@@ -15,9 +15,11 @@ class ShardLogCapture final : public CopyableCapture<ShardLogCapture> {
   ShardLogCapture(Bytes first_piece, std::deque<ClientLogRecord> records)
       : first_piece_(std::move(first_piece)), records_(std::move(records)) {}
 
-  std::optional<Bytes> read_piece() override {
-    return first_piece_ || records_.empty() ? std::exchange(first_piece_, std::nullopt)
-                                            : take_piece(records_);
+  std::optional<SplicedBytes> read_piece() override {
+    if (first_piece_ || records_.empty()) {
+      return std::exchange(first_piece_, std::nullopt);
+    }
+    return take_piece(records_);
   }
 
  private:

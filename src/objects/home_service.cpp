@@ -330,7 +330,7 @@ ObjectMachine::Result<Execution> HomeService::submit_request(Primary& primary, c
   ObjectMachine& machine = get_object_machine(primary);
   primary.submit_command(request.kind == ObjectRequest::Kind::open_session
                              ? encode_opening(request, owner, machine, context_.get_view())
-                             : encode(request),
+                             : encode_spliced(request),
                          urgency);
   return machine.take_execution();
 }

@@ -18,7 +18,7 @@ std::vector<ObjectKey> list_inserted_keys(const std::vector<LogEntry>& entries) 
     if (entry.kind != LogEntry::Kind::command) {
       continue;
     }
-    const auto request = decode<ObjectRequest>(entry.bytes.get_view());
+    const auto request = decode<ObjectRequest>(entry.bytes);
     if (request.kind == ObjectRequest::Kind::in_session) {
       visit_operations(request.operations.get_view(), [&](const Operation& operation) {
         if (operation.key.group != 0 && operation.opcode != Opcode::read) {

@@ -57,7 +57,7 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
     context_.trace_branch("duplicate_payload_ignored");
   }
   const StreamReceipt receipt =
-      receive_items(data.position, data.payloads, sequence, [&](SharedBytes payload) {
+      receive_items(data.position, data.payloads, sequence, [&](SplicedBytes payload) {
         primary_.append_entry({.kind = LogEntry::Kind::delivery,
                                .peer = data.source,
                                .sequence = ++sequence,
@@ -166,11 +166,17 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
   const std::size_t end = std::min<std::size_t>(outbox.size(), window_item_count);
   for (std::size_t index = window.get_sent() - window.get_acknowledged();
        index < end && outbox[index].log_index <= commit_index;) {
-    std::vector<SharedBytes> payloads;
+    std::vector<SplicedBytes> payloads;
     for (std::size_t byte_count = 0;
          index < end && outbox[index].log_index <= commit_index && byte_count < piece_bytes; ++index) {
-      payloads.push_back(outbox[index].payload);
-      byte_count += payloads.back().size();
+      std::optional<SplicedBytes> payload = poll_payload(target, route, outbox[index]);
+      if (!payload) {
+        break;
+      }
+      byte_count += payloads.emplace_back(std::move(*payload)).size();
+    }
+    if (payloads.empty()) {
+      break;
     }
     send_payloads(target, window, std::move(payloads));
   }
@@ -182,8 +188,26 @@ void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<Ou
   }
 }
 
+/// A delivery must be contiguous. The transport makes it so, and the executor does for a target on this node.
+std::optional<SplicedBytes> ChannelEndpoint::poll_payload(const ShardConfig& target, Route& route,
+                                                          const OutboxItem& item) {
+  if (item.payload.splices.empty() || target.get_primary() != context_.get_self()) {
+    return item.payload;
+  }
+  if (!route.pending_join || route.joined_sequence != item.sequence) {
+    context_.trace_branch("local_payload_joined");
+    route.pending_join = start_join(context_.get_environment().get_executor(), item.payload);
+    route.joined_sequence = item.sequence;
+  }
+  std::optional<SharedBytes> payload = route.pending_join();
+  if (payload) {
+    route.pending_join = {};
+  }
+  return payload;
+}
+
 void ChannelEndpoint::send_payloads(const ShardConfig& target, SendWindow& window,
-                                    std::vector<SharedBytes> payloads) {
+                                    std::vector<SplicedBytes> payloads) {
   const StreamPosition position = window.record_send(context_, payloads.size());
   send_on_channel(messenger_, target, target.get_primary(),
                   ChannelData{.source = primary_.get_config().id,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/primary.hpp"
+#include "replication/splice_join.hpp"
 
 namespace lifeline::detail {
 
@@ -28,12 +29,15 @@ class ChannelEndpoint {
   struct Route {
     Term target_term = 0;
     SendWindow window;
+    PendingValue<SharedBytes> pending_join{};  ///< Of the payload with the number `joined_sequence`.
+    std::uint64_t joined_sequence = 0;
   };
 
   [[nodiscard]] bool accepts_data() const;
   void close_channels();
   void poll_outbox(const ShardConfig& target, const std::deque<OutboxItem>& outbox);
-  void send_payloads(const ShardConfig& target, SendWindow& window, std::vector<SharedBytes> payloads);
+  std::optional<SplicedBytes> poll_payload(const ShardConfig& target, Route& route, const OutboxItem& item);
+  void send_payloads(const ShardConfig& target, SendWindow& window, std::vector<SplicedBytes> payloads);
 
   MemberContext& context_;
   Messenger& messenger_;

@@ -12,9 +12,10 @@ CopySender::CopySender(ShardTerm target, Learner learner, const Replica& replica
 void CopySender::read_piece() {
   using Part = CapturePiece::Part;
   const bool is_held = held_capture_->state != nullptr;
-  if (std::optional<Bytes> piece = part_ == Part::state || is_held ? capture_->read_piece() : std::nullopt) {
+  if (std::optional<SplicedBytes> piece =
+          part_ == Part::state || is_held ? capture_->read_piece() : std::nullopt) {
     byte_count_ += piece->size();
-    pieces_.push_back({.part = part_, .bytes = SharedBytes(std::move(*piece))});
+    pieces_.push_back({.part = part_, .bytes = std::move(*piece)});
   } else if (part_ == Part::state && is_held) {
     part_ = Part::held_capture;
     capture_ = held_capture_->state->clone();

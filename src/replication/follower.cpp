@@ -172,7 +172,7 @@ void FollowerService::on_copy_piece(const Sender& sender, CopyPiece message) {
   }
   const StreamReceipt receipt =
       receive_items(message.position, message.pieces, copy.piece_count,
-                    [&](CapturePiece piece) { add_piece(config->id, copy, std::move(piece)); });
+                    [&](const CapturePiece& piece) { add_piece(config->id, copy, piece); });
   copy.piece_count = receipt.received;
   const Strand* strand = copy.partial_replica ? copy.partial_replica->get_machine().find_strand() : nullptr;
   if (!copy.unsent_receipt && strand != nullptr &&
@@ -198,14 +198,14 @@ void FollowerService::poll_copy_receipt(ShardId shard, Copy& copy) {
   }
 }
 
-void FollowerService::add_piece(ShardId shard, Copy& copy, CapturePiece piece) {
+void FollowerService::add_piece(ShardId shard, Copy& copy, const CapturePiece& piece) {
   if (piece.part == CapturePiece::Part::state) {
-    return copy.partial_replica->restore_copy_piece(piece.bytes);
+    return copy.partial_replica->restore_copy_piece(join_splices(piece.bytes));
   }
   if (piece.part == CapturePiece::Part::held_capture) {
-    return copy.held_pieces.push_back(std::move(piece.bytes));
+    return copy.held_pieces.push_back(join_splices(piece.bytes));
   }
-  auto end = decode<CopyEnd>(piece.bytes.get_view());
+  auto end = decode<CopyEnd>(piece.bytes);
   std::vector<SharedBytes> held_pieces = std::exchange(copy.held_pieces, {});
   if (end.has_held_capture) {
     context_.trace_branch("held_capture_copied");

@@ -45,7 +45,7 @@ class FollowerService {
   void on_append(const Sender& sender, Append append);
   void on_copy_piece(const Sender& sender, CopyPiece message);
   void poll_copy_receipt(ShardId shard, Copy& copy);
-  void add_piece(ShardId shard, Copy& copy, CapturePiece piece);
+  void add_piece(ShardId shard, Copy& copy, const CapturePiece& piece);
 
   /// Returns the configuration if `target` is current and includes this node. Otherwise rejects the message.
   const ShardConfig* check_term(const Sender& sender, ShardTerm target);

@@ -7,11 +7,11 @@ class EncodedCapture final : public CopyableCapture<EncodedCapture> {
  public:
   explicit EncodedCapture(std::vector<SharedBytes> pieces) : pieces_(std::move(pieces)) {}
 
-  std::optional<Bytes> read_piece() override {
+  std::optional<SplicedBytes> read_piece() override {
     if (next_index_ == pieces_.size()) {
       return std::nullopt;
     }
-    return Bytes(std::exchange(pieces_[next_index_++], {}).get_view());
+    return std::exchange(pieces_[next_index_++], {});
   }
 
  private:

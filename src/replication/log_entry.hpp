@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lifeline/detail/codec.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -24,10 +25,9 @@ struct LogEntry {
   Kind kind = Kind::barrier;
   ShardId peer = ShardId::none;
   std::uint64_t sequence = 0;
-  SharedBytes bytes;
+  SplicedBytes bytes;  ///< Only a command has splices, and only on the node that has submitted it.
 
-  [[nodiscard]] std::size_t get_size() const { return sizeof(LogEntry) + bytes.size(); }
-  friend bool operator==(const LogEntry&, const LogEntry&) = default;
+  [[nodiscard]] std::size_t get_size() const { return sizeof(LogEntry) - sizeof(Splices) + bytes.size(); }
 };
 
 }  // namespace lifeline::detail

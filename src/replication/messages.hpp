@@ -53,7 +53,7 @@ struct CapturePiece {
   enum class Part : std::uint8_t { state, held_capture, end };
 
   Part part = Part::state;
-  SharedBytes bytes;  ///< Last, so that no later field makes the encoder reallocate the message.
+  SplicedBytes bytes;  ///< Last, so that no later field makes the encoder reallocate the message.
 };
 
 struct CopyEnd {
@@ -84,7 +84,7 @@ struct ChannelData {
   ShardId source = ShardId::none;
   ShardId target = ShardId::none;
   StreamPosition position;
-  std::vector<SharedBytes> payloads;
+  std::vector<SplicedBytes> payloads;
 };
 
 /// Sent once the received payloads are committed.

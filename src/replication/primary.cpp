@@ -106,8 +106,8 @@ Duration Primary::get_release_delay(Urgency urgency) const {
   return urgency == Urgency::lazy ? 2 * settings.checkpoint_interval : settings.get_retry_interval() / 4;
 }
 
-void Primary::submit_command(Bytes command, Urgency urgency) {
-  append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(std::move(command))}, urgency);
+void Primary::submit_command(SplicedBytes command, Urgency urgency) {
+  append_entry({.kind = LogEntry::Kind::command, .bytes = std::move(command)}, urgency);
 }
 
 void Primary::release_entries() {

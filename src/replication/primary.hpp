@@ -33,7 +33,7 @@ class Primary {
 
   /// Applies `entry` to the local replica and starts its replication. Requires is_serving().
   void append_entry(LogEntry entry, Urgency urgency);
-  void submit_command(Bytes command, Urgency urgency);
+  void submit_command(SplicedBytes command, Urgency urgency);
 
   /// Makes the deferred entries immediate.
   void release_entries();

@@ -47,7 +47,7 @@ class ChannelCapture {
                                    .split = split});
   }
 
-  std::optional<Bytes> read_piece() {
+  std::optional<SplicedBytes> read_piece() {
     if (header_ || items_.empty()) {
       return std::exchange(header_, std::nullopt);
     }
@@ -66,8 +66,8 @@ class ReplicaCapture final : public CopyableCapture<ReplicaCapture> {
 
   [[nodiscard]] bool is_ready() const override { return machine_->is_ready(); }
 
-  std::optional<Bytes> read_piece() override {
-    std::optional<Bytes> piece = channels_.read_piece();
+  std::optional<SplicedBytes> read_piece() override {
+    std::optional<SplicedBytes> piece = channels_.read_piece();
     return piece ? std::move(piece) : machine_->read_piece();
   }
 
@@ -99,12 +99,12 @@ void Replica::append_entry(LogEntry entry) {
                   "the channels of a sealed shard do not change");
   switch (appended.kind) {
     case LogEntry::Kind::command:
-      machine_->apply_command(appended.bytes.get_view(), *this);
+      machine_->apply_command(appended.bytes, *this);
       break;
     case LogEntry::Kind::delivery:
       check_invariant(++channels_.received_counts[appended.peer] == appended.sequence,
                       "a channel delivers each payload once, in order");
-      machine_->apply_delivery(appended.peer, appended.bytes.get_view(), *this);
+      machine_->apply_delivery(appended.peer, join_splices(appended.bytes).get_view(), *this);
       break;
     case LogEntry::Kind::acknowledgement:
       apply_acknowledgement(appended.peer, appended.sequence);
@@ -121,7 +121,7 @@ void Replica::append_entry(LogEntry entry) {
       apply_capture(SnapshotId(appended.sequence));
       break;
     case LogEntry::Kind::capture_receipt:
-      apply_capture_receipt(SnapshotId(appended.sequence), appended.bytes);
+      apply_capture_receipt(SnapshotId(appended.sequence), join_splices(appended.bytes));
       break;
     case LogEntry::Kind::seal:
       split_.is_sealed = true;
@@ -132,7 +132,7 @@ void Replica::append_entry(LogEntry entry) {
       machine_->narrow_range(split_.range);
       break;
     case LogEntry::Kind::fork:
-      apply_fork(decode<ChannelFork>(appended.bytes.get_view()));
+      apply_fork(decode<ChannelFork>(appended.bytes));
       break;
   }
 }
@@ -181,7 +181,7 @@ void Replica::release_captures_up_to(SnapshotId snapshot) {
   }
 }
 
-void Replica::send_payload(ShardId target, SharedBytes payload) {
+void Replica::send_payload(ShardId target, SplicedBytes payload) {
   channels_.outboxes[target].push_back({.sequence = ++channels_.sent_counts[target],
                                         .log_index = get_last_index(),
                                         .payload = std::move(payload)});
@@ -264,8 +264,8 @@ std::vector<Bytes> upgrade_channel_record(BytesView record) {
   const auto [last_index, channels] = decode<std::pair<LogIndex, ChannelState>>(record);
   ChannelCapture capture(last_index, channels);
   std::vector<Bytes> pieces;
-  while (std::optional<Bytes> piece = capture.read_piece()) {
-    pieces.push_back(std::move(*piece));
+  while (std::optional<SplicedBytes> piece = capture.read_piece()) {
+    pieces.emplace_back(join_splices(*piece).get_view());
   }
   return pieces;
 }

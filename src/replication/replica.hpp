@@ -14,7 +14,7 @@ namespace lifeline::detail {
 struct OutboxItem {
   std::uint64_t sequence = 0;
   LogIndex log_index = 0;  ///< The item may be sent once this index is committed.
-  SharedBytes payload;
+  SplicedBytes payload;
 };
 
 /// The replicated state of a shard's channels. The counts last until the peer is deleted (R7).
@@ -104,7 +104,7 @@ class Replica final : private ChannelWriter {
     std::uint64_t end_offset = 0;  ///< The size of all entries up to this one.
   };
 
-  void send_payload(ShardId target, SharedBytes payload) override;
+  void send_payload(ShardId target, SplicedBytes payload) override;
   void apply_acknowledgement(ShardId target, std::uint64_t sequence);
   void apply_fork(const ChannelFork& fork);
   void apply_capture(SnapshotId snapshot);

@@ -18,12 +18,13 @@ inline constexpr std::size_t piece_bytes = std::size_t{256} << 10U;
 
 /// Removes the first of `items`, and returns them as one piece.
 template <typename Item>
-Bytes take_piece(std::deque<Item>& items) {
+SplicedBytes take_piece(std::deque<Item>& items) {
   Bytes piece;
-  for (; !items.empty() && piece.size() < piece_bytes; items.pop_front()) {
-    Encoder(piece).write(items.front());
+  Splices splices;
+  for (; !items.empty() && piece.size() < piece_bytes && splices.empty(); items.pop_front()) {
+    Encoder(piece, &splices).write(items.front());
   }
-  return piece;
+  return {SharedBytes(std::move(piece)), std::move(splices)};
 }
 
 /// The state of a shard at one log index. Later entries do not change it.
@@ -35,7 +36,7 @@ class StateCapture {
   [[nodiscard]] virtual bool is_ready() const { return true; }
 
   /// Returns the next piece, of about `piece_bytes` unless one item is larger, or nothing after the last.
-  virtual std::optional<Bytes> read_piece() = 0;
+  virtual std::optional<SplicedBytes> read_piece() = 0;
 
   /// Returns an independent reader of the remaining pieces. Must be quick, like ShardMachine::capture_state.
   [[nodiscard]] virtual std::unique_ptr<StateCapture> clone() const = 0;
@@ -74,16 +75,19 @@ struct ShardSize {
 class ChannelWriter {
  public:
   virtual ~ChannelWriter() = default;
-  virtual void send_payload(ShardId target, SharedBytes payload) = 0;
+  virtual void send_payload(ShardId target, SplicedBytes payload) = 0;
 };
 
 /// The deterministic state machine of a shard. Every replica applies an entry when it appends it, so the
 /// state may be ahead of the commit index; Primary::call_after_commit holds back what depends on it.
+///
+/// The network thread copies no large value: commands, payloads and pieces have it as a splice
+/// (journal/large-values-by-reference.md).
 class ShardMachine {
  public:
   virtual ~ShardMachine() = default;
 
-  virtual void apply_command(BytesView command, ChannelWriter& channels) = 0;
+  virtual void apply_command(const SplicedBytes& command, ChannelWriter& channels) = 0;
   virtual void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) = 0;
 
   /// The shard `peer` is deleted, so no further payload comes from it.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "wire/error_text.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -12,7 +14,7 @@ auto call_user_code(const Function& function) {
   } catch (const std::bad_alloc&) {
     throw;  // A fault of this node, which the job survives.
   } catch (const std::exception& error) {
-    throw UserCodeError(error.what());
+    throw UserCodeError(shorten_error_text(error.what()));
   } catch (...) {
     throw UserCodeError("an exception that is not a std::exception");
   }

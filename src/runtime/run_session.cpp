@@ -611,7 +611,6 @@ void RunSession::on_view_change(const View& view) {
   if (run_watch_) {
     run_watch_->get_start_watch().on_view(view, node_.get_job()->settings, get_monotonic_time());
   }
-  context_->get_workers().limit_chunk_size(node_.get_job()->settings.lease);
   tool_server_.on_view_change();
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();

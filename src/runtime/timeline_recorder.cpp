@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "instances/instance_results.hpp"
+#include "instances/instance_report.hpp"
 #include "os/system.hpp"
 #include "storage/job_stamp.hpp"
 #include "storage/progress_file.hpp"
@@ -89,7 +89,7 @@ void TimelineRecorder::write_report(JobId job_id, std::optional<std::uint64_t> s
     InstanceFile& file =
         instance_file_ ? *instance_file_ : instance_file_.emplace(*directory_, job_id, search_fingerprint);
     file.append_lines(lines);
-    SharedBytes stored_result(encode_stored_instances(file.get_stored_flags()));
+    SharedBytes stored_result(encode_report_feedback(file.get_stored_flags(), report.progress.instances));
     const std::scoped_lock lock(report_mutex_);
     stored_result_ = std::move(stored_result);
   }

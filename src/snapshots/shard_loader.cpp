@@ -74,7 +74,7 @@ void ShardLoader::continue_load() {
     budget_.add_bytes(event->bytes.size());
     switch (event->kind) {
       case LoadEvent::Kind::piece:
-        partial_replica_->restore_piece(event->bytes);
+        partial_replica_->restore_piece(event->bytes.get_view());
         break;
       case LoadEvent::Kind::records:
         context_.trace_branch("client_log_replayed");
@@ -89,10 +89,10 @@ void ShardLoader::continue_load() {
         finish_load();
         break;
       case LoadEvent::Kind::damage:
-        fail_load(RunState::lost, fmt::format("is damaged ({})", event->bytes));
+        fail_load(RunState::lost, fmt::format("is damaged ({})", event->bytes.get_view()));
         break;
       case LoadEvent::Kind::error:
-        fail_load(RunState::suspended, fmt::format("cannot be read ({})", event->bytes));
+        fail_load(RunState::suspended, fmt::format("cannot be read ({})", event->bytes.get_view()));
         break;
       case LoadEvent::Kind::interrupted:
         context_.trace_branch("shard_load_interrupted");

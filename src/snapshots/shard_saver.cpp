@@ -187,13 +187,21 @@ void ShardSaver::continue_write(Write& write) {
     if (storage_.is_congested() || budget_.is_exhausted(context_)) {
       return;
     }
-    std::optional<Bytes> piece = write.capture->read_piece();
-    if (!piece) {
-      storage_.end_shard();
-      syncing_shards_.emplace(write.shard, write.index);
-      write_.reset();
-      break;
+    if (!write.next_piece) {
+      std::optional<SplicedBytes> spliced_piece = write.capture->read_piece();
+      if (!spliced_piece) {
+        storage_.end_shard();
+        syncing_shards_.emplace(write.shard, write.index);
+        write_.reset();
+        break;
+      }
+      write.next_piece = start_join(context_.get_environment().get_executor(), std::move(*spliced_piece));
     }
+    std::optional<SharedBytes> piece = write.next_piece();
+    if (!piece) {
+      return;
+    }
+    write.next_piece = {};
     budget_.add_bytes(piece->size());
     storage_.append_piece(std::move(*piece));
   }

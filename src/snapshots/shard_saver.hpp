@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/replication.hpp"
+#include "replication/splice_join.hpp"
 #include "snapshots/storage_client.hpp"
 
 namespace lifeline::detail {
@@ -40,6 +41,7 @@ class ShardSaver {
     ShardId shard = ShardId::none;
     LogIndex index = 0;
     std::unique_ptr<StateCapture> capture;
+    PendingValue<SharedBytes> next_piece{};
   };
 
   /// What this node has seen as a replica of a shard since `snapshot_` started.

@@ -80,7 +80,7 @@ struct LoadEvent {
   };
 
   Kind kind = Kind::piece;
-  Bytes bytes;  ///< The piece, or the cause of a failure.
+  SharedBytes bytes;  ///< The piece, or the cause of a failure.
   std::vector<ClientLogRecord> records;
   std::vector<SavedJournal> journals;  ///< With `end`: those of release 0.3.0 that the shard must replay.
 

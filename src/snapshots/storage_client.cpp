@@ -206,12 +206,12 @@ void StorageClient::begin_shard(ShardId shard) {
   shard_write_ = std::make_shared<ShardWrite>(ShardWrite{.shard = {.shard = shard}});
 }
 
-void StorageClient::append_piece(Bytes piece) {
+void StorageClient::append_piece(SharedBytes piece) {
   if (piece.size() < PieceIndex::min_piece_size) {
     return append_to_section(std::move(piece));
   }
   ShardWrite& write = *shard_write_;
-  const PieceHash hash = hash_piece(piece);
+  const PieceHash hash = hash_piece(piece.get_view());
   write.large_pieces.emplace_back(hash, write.shard.extents.size());
   write.has_open_section = false;
   if (const std::optional<FileExtent> extent =
@@ -224,7 +224,7 @@ void StorageClient::append_piece(Bytes piece) {
   }
 }
 
-void StorageClient::append_to_section(Bytes piece) {
+void StorageClient::append_to_section(SharedBytes piece) {
   auto& sections = std::get<SectionWrite>(open_request_.operation).sections;
   if (!std::exchange(shard_write_->has_open_section, true) || sections.empty()) {
     sections.push_back({.shard = shard_write_->shard.shard});
@@ -233,7 +233,7 @@ void StorageClient::append_to_section(Bytes piece) {
     ++shard_write_->pending_count;
   }
   open_request_.byte_count += piece.size();
-  sections.back().pieces.emplace_back(std::move(piece));
+  sections.back().pieces.push_back(std::move(piece));
   submit_sections();
 }
 

@@ -36,7 +36,7 @@ class StorageClient final : public ClientLog {
   /// A node writes one shard of the running snapshot at a time: begin_shard, one or more pieces, and
   /// end_shard. A shard that is not ended before the next begin_shard or the snapshot's end is discarded.
   void begin_shard(ShardId shard);
-  void append_piece(Bytes piece);
+  void append_piece(SharedBytes piece);
   void end_shard();
 
   /// Every ended shard completes after this call, and some may complete earlier.
@@ -109,7 +109,7 @@ class StorageClient final : public ClientLog {
   void on_probe_reply(const Sender& sender, const StorageProbeReply& reply);
   void send_probes();
 
-  void append_to_section(Bytes piece);
+  void append_to_section(SharedBytes piece);
   void submit_sections();
   void submit_open_request(NodeId recipient, bool is_last);
   [[nodiscard]] bool acquire_permit();

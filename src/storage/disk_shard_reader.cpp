@@ -86,9 +86,9 @@ class DiskShardReader::Source {
     } catch (const DecodeError& error) {
       // If the mark exists, the founder has found this shard intact, and so would the next one.
       return {.kind = mark_suspect_shard(path, id) ? LoadEvent::Kind::damage : LoadEvent::Kind::error,
-              .bytes = error.what()};
+              .bytes = SharedBytes(error.what())};
     } catch (const std::exception& error) {
-      return {.kind = LoadEvent::Kind::error, .bytes = error.what()};
+      return {.kind = LoadEvent::Kind::error, .bytes = SharedBytes(error.what())};
     }
   }
 
@@ -101,7 +101,7 @@ class DiskShardReader::Source {
       throw DecodeError("the manifest is missing");
     }
     reader_->read_shard(id, [&events](Bytes piece) {
-      events.push_part({.kind = LoadEvent::Kind::piece, .bytes = std::move(piece)});
+      events.push_part({.kind = LoadEvent::Kind::piece, .bytes = SharedBytes(std::move(piece))});
     });
   }
 

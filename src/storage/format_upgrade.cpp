@@ -82,8 +82,9 @@ void mark_provisional_values(std::vector<Bytes>& pieces) {
   }
   state.get_store().mark_version_1_values();
   pieces.resize(1);
-  for (const auto capture = state.capture_state(); std::optional<Bytes> piece = capture->read_piece();) {
-    pieces.push_back(std::move(*piece));
+  for (const auto capture = state.capture_state();
+       std::optional<SplicedBytes> piece = capture->read_piece();) {
+    pieces.emplace_back(join_splices(*piece).get_view());
   }
 }
 

@@ -22,7 +22,7 @@ class LayoutReader final : public ShardMachine {
     }
   }
 
-  void apply_command(BytesView /*command*/, ChannelWriter& /*channels*/) override {}
+  void apply_command(const SplicedBytes& /*command*/, ChannelWriter& /*channels*/) override {}
   void apply_delivery(ShardId /*source*/, BytesView /*payload*/, ChannelWriter& /*channels*/) override {}
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override { return nullptr; }
   [[nodiscard]] ShardSize get_size() const override { return {}; }

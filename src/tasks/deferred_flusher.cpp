@@ -183,7 +183,7 @@ void DeferredFlusher::submit_flush(Primary& primary, DeferredFlush flush, std::s
     context_.wake_at(context_.get_time());
   }
   primary.submit_command(
-      encode(Checkpoint{.phase_index = context_.get_view().phase.index, .flush = std::move(flush)}),
+      encode_spliced(Checkpoint{.phase_index = context_.get_view().phase.index, .flush = std::move(flush)}),
       Urgency::immediate);
 }
 

@@ -96,7 +96,7 @@ Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& sha
     for (OutboxItem& item : outbox) {
       const BatchConverter convert =
           shard_kinds.at(to_number(target)) == ShardKind::tasks ? convert_payload : convert_batch;
-      item.payload = SharedBytes(convert(item.payload.get_view()));
+      item.payload = SharedBytes(convert(join_splices(item.payload).get_view()));
     }
   }
   return encode(last_index, channels);

@@ -34,13 +34,14 @@ bool PendingCheckpoint::append_entries(MemberContext& context, Primary& primary)
       return false;
     }
     context.trace_branch("checkpoint_part_staged");
-    primary.submit_command(encode(Checkpoint{.phase_index = checkpoint_.phase_index,
-                                             .staging = Staging{staged_part_count_++,
-                                                                splitter_->take_part(checkpoint_.progress)}}),
-                           Urgency::immediate);
+    primary.submit_command(
+        encode_spliced(
+            Checkpoint{.phase_index = checkpoint_.phase_index,
+                       .staging = Staging{staged_part_count_++, splitter_->take_part(checkpoint_.progress)}}),
+        Urgency::immediate);
   }
   checkpoint_.staging = {.preceding_part_count = staged_part_count_};
-  primary.submit_command(encode(checkpoint_), urgency_);
+  primary.submit_command(encode_spliced(checkpoint_), urgency_);
   return true;
 }
 

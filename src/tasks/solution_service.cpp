@@ -1,5 +1,7 @@
 #include "tasks/solution_service.hpp"
 
+#include <fmt/format.h>
+
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail {
@@ -14,6 +16,10 @@ constexpr std::uint64_t max_waiting_size = std::uint64_t{6} << 20U;
 constexpr Duration job_write_interval = std::chrono::milliseconds(2);
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
+
+/// A file system that is full for this long suspends the job, whose paused workers would hold their machines.
+constexpr int max_retry_lease_count = 300;
+constexpr Duration max_retry_gap = std::chrono::minutes(1);
 
 const SolutionLog& get_solutions(const Primary& primary) {
   return get_task_machine(primary).get_solutions();
@@ -53,6 +59,15 @@ void SolutionService::poll(Report& report) {
   if (error_ && !report.end) {
     report.end = EndRequest{.state = RunState::failed, .cause = *error_};
   }
+  const Duration max_retry_duration = max_retry_lease_count * context_.get_settings().lease;
+  if (first_retry_time_ != never && retry_time_ - first_retry_time_ >= max_retry_duration &&
+      !context_.get_view().recovery.suspension) {
+    RecoveryState request = report.recovery.value_or(RecoveryState{});
+    request.merge({.suspension = Suspension{
+                       .cause = fmt::format("--solutions: the file system has been full for {:.0f} s",
+                                            to_seconds(max_retry_duration))}});
+    report.recovery = std::move(request);
+  }
 }
 
 bool SolutionService::is_drained(const Primary& primary) const {
@@ -78,9 +93,13 @@ bool SolutionService::can_start_operation() {
 void SolutionService::complete_operation(const Operation& operation,
                                          const SolutionStore::Completion& completion) {
   if (completion.needs_retry) {
+    // After a gap, another node has taken over the earlier operation.
+    const bool has_gap = context_.get_time() - retry_time_ > max_retry_gap;
+    first_retry_time_ = has_gap ? context_.get_time() : std::min(first_retry_time_, context_.get_time());
     retry_time_ = context_.schedule_after(retry_interval);
     return;
   }
+  first_retry_time_ = never;
   if (operation.kind == Operation::Kind::publication) {
     error_ = completion.error;
     is_published_ = !error_;

@@ -18,7 +18,8 @@ class SolutionService {
         replication_(replication),
         store_(store != nullptr && store->is_enabled() ? store : nullptr) {}
 
-  /// Asks in `report` for the failure of the job if an operation on the file has failed for good.
+  /// Asks in `report` for the failure of the job if an operation on the file has failed for good, and
+  /// for its suspension if the file system stays full.
   void poll(Report& report);
 
   /// Whether so many solutions wait that the workers must pause.
@@ -66,6 +67,7 @@ class SolutionService {
   OpenedFile opened_file_;
   Time next_request_time_{};
   Time retry_time_{};
+  Time first_retry_time_ = never;  ///< Of the operations that have failed in succession.
   std::optional<std::string> error_;
   bool is_published_ = false;
   bool is_file_verified_ = false;

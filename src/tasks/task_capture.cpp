@@ -46,7 +46,7 @@
 
 namespace lifeline::detail {
 
-std::optional<Bytes> TaskCapture::read_piece() {
+std::optional<SplicedBytes> TaskCapture::read_piece() {
   if (result_) {
     const std::optional<SharedBytes> result = result_();
     check_invariant(result.has_value(), "a capture is read only once it is ready");
@@ -61,7 +61,7 @@ std::optional<Bytes> TaskCapture::read_piece() {
     const std::optional<ValuePart> part = values_.read_part();
     return part ? std::optional(encode(TaskPiece(*part))) : std::nullopt;
   }
-  Bytes piece = encode(pieces_.front());
+  SplicedBytes piece = encode_spliced(pieces_.front());
   pieces_.pop_front();
   return piece;
 }

@@ -17,7 +17,7 @@ class TaskCapture final : public CopyableCapture<TaskCapture> {
         values_(std::move(values)) {}
 
   [[nodiscard]] bool is_ready() const override { return !result_ || result_().has_value(); }
-  std::optional<Bytes> read_piece() override;
+  std::optional<SplicedBytes> read_piece() override;
 
  private:
   std::uint64_t phase_index_;

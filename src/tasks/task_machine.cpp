@@ -30,7 +30,7 @@ struct Overloads : Handlers... {
 
 }  // namespace
 
-void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
+void TaskMachine::apply_command(const SplicedBytes& command, ChannelWriter& channels) {
   auto checkpoint = decode<Checkpoint>(command);
   result_.advance_phase(checkpoint.phase_index);
   if (checkpoint.staging) {
@@ -130,8 +130,21 @@ void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& co
   counters.sent_hash += hash_chunks(chunks);
   while (!chunks.empty()) {
     ++counters.sent_count;
-    channels.send_payload(target, SharedBytes(encode(TaskPayload(take_piece(chunks)))));
+    channels.send_payload(target, encode_spliced(TaskPayload(take_piece(chunks))));
   }
+}
+
+void send_spliced_chunk(ShardId target, ChunkId id, SplicedBytes bytes, TransferCounters& counters,
+                        ChannelWriter& channels) {
+  struct SplicedChunk {  // It has the encoding of a Chunk.
+    ChunkId id;
+    SplicedBytes bytes;
+    std::uint64_t priority = 0;
+  };
+  static_assert(std::is_same_v<std::variant_alternative_t<0, TaskPayload>, std::vector<Chunk>>);
+  counters.merge({.sent_count = 1, .sent_hash = hash_chunks({{.id = id}})});
+  channels.send_payload(target, encode_spliced(std::variant<std::vector<SplicedChunk>>(
+                                    std::vector<SplicedChunk>{{.id = id, .bytes = std::move(bytes)}})));
 }
 
 void TaskMachine::send_result_fragment(const ResultTransfer& transfer, ChannelWriter& channels) {

@@ -56,7 +56,7 @@ class TaskMachine final : public ShardMachine {
                        std::shared_ptr<ValueStore> value_store = std::make_shared<ValueStore>())
       : result_(application), values_(std::move(value_store)) {}
 
-  void apply_command(BytesView command, ChannelWriter& channels) override;
+  void apply_command(const SplicedBytes& command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   void apply_closure(ShardId peer) override { result_.discard_fragments(peer); }
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
@@ -118,6 +118,10 @@ class TaskMachine final : public ShardMachine {
 /// Sends `chunks` to the task shard `target`, and counts them in `counters`.
 void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& counters,
                  ChannelWriter& channels);
+
+/// Like send_chunks(), for one chunk without a priority.
+void send_spliced_chunk(ShardId target, ChunkId id, SplicedBytes bytes, TransferCounters& counters,
+                        ChannelWriter& channels);
 
 class Primary;
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "os/backtrace.hpp"
+#include "wire/error_text.hpp"
 
 namespace lifeline::detail {
 
@@ -12,7 +13,7 @@ std::string describe_current_exception() {
   try {
     throw;
   } catch (const std::exception& error) {
-    return error.what();
+    return shorten_error_text(error.what());
   } catch (...) {
     return "a task threw an exception that is not derived from std::exception";
   }

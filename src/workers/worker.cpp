@@ -1,10 +1,7 @@
 #include "workers/worker.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <exception>
-#include <stdexcept>
 #include <thread>
 #include <utility>
 
@@ -28,22 +25,6 @@ constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 
 Chunk make_chunk(EncodedBag bag) {
   return {.bytes = SharedBytes(std::move(bag.bytes)), .priority = bag.priority};
-}
-
-/// A chunk is one log entry and one transfer, which a network thread copies without answering a heartbeat.
-void check_chunk_sizes(const std::vector<EncodedBag>& released_bags, std::size_t held_size,
-                       std::size_t max_size) {
-  std::size_t size = held_size;
-  for (const EncodedBag& bag : released_bags) {
-    size = std::max(size, bag.bytes.size());
-  }
-  if (size > max_size) {
-    throw std::length_error(fmt::format(
-        "task_too_large: a task, or a bag that cannot be divided, has {} bytes, and the limit is {}, which "
-        "is "
-        "proportional to --lease-ms; keep large data in a Constant or an InputFile, or increase --lease-ms",
-        size, max_size));
-  }
 }
 
 std::uint64_t& get_pause_account(WorkStatistics& statistics, PauseCause cause) {
@@ -136,7 +117,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   } catch (...) {  // Nothing has changed yet. The worker reports the error when it encodes these tasks.
     running_task.reset();
   }
-  std::optional<Bytes> updates = running_task ? prepare_inspected_publication(*running_task) : std::nullopt;
+  std::optional<Bytes> updates = running_task ? take_completed_updates() : std::nullopt;
   if (!running_task || !updates) {
     released_bags_.clear();
     return;
@@ -148,6 +129,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   publication.held_chunk = make_chunk(std::move(running_task->bag));
   publication.detached_entry_count = running_task->result.detached_entry_count;
   publication.deferred_updates = std::move(*updates);
+  publication.solutions = std::move(running_task->solutions);
   publication.key_records = bag_->take_completed_key_records();
   const std::optional<PublicationReceipt> receipt =
       scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
@@ -157,9 +139,8 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   }
 }
 
-std::optional<Bytes> Worker::prepare_inspected_publication(const RunningTask& running_task) {
+std::optional<Bytes> Worker::take_completed_updates() {
   try {
-    check_chunk_sizes(released_bags_, running_task.bag.bytes.size(), requests_->get_max_chunk_size());
     return service_ ? service_->take_completed_updates() : Bytes();
   } catch (...) {  // Some updates may be lost, so the worker must not publish their tasks.
     inspection_error_ = std::current_exception();
@@ -489,8 +470,6 @@ void Worker::publish_bag(NextStep next_step) {
   } else {
     held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
   }
-  check_chunk_sizes(released_bags_, held_chunk ? held_chunk->bytes.size() : 0,
-                    requests_->get_max_chunk_size());
   Publication publication = start_publication();
   publication.held_chunk = held_chunk;
   publication.finishes_round = bag_->has_finished_round();

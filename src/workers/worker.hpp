@@ -66,7 +66,7 @@ class Worker final : private WaitListener {
   void publish_bag(NextStep next_step);
   Publication start_publication();
   /// Returns the deferred updates of the completed tasks, or nothing if they must not be published.
-  std::optional<Bytes> prepare_inspected_publication(const RunningTask& running_task);
+  std::optional<Bytes> take_completed_updates();
 
   /// Returns the time since the previous call.
   WorkerClock::duration advance_time();

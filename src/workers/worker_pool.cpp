@@ -32,12 +32,6 @@ void WorkerPool::end_threads() {
   threads_.reset();
 }
 
-void WorkerPool::limit_chunk_size(Duration lease) {
-  constexpr double bytes_per_lease_second = 256 << 20U;
-  scheduler_->get_requests().set_max_chunk_size(
-      static_cast<std::size_t>(to_seconds(lease) * bytes_per_lease_second));
-}
-
 void WorkerPool::post_job(std::function<void()> job) {
   scheduler_->begin_transaction()->post_job(std::move(job));
 }

@@ -93,10 +93,6 @@ class WorkerPool final : public Workers {
   /// are halted. `job` must not throw. The previous one must have started.
   void post_job(std::function<void()> job);
 
-  /// Limits a chunk to the size that a network thread can copy well within `lease`. A larger one is reported
-  /// like an exception of a task.
-  void limit_chunk_size(Duration lease);
-
   /// Ends the threads as the destructor does. Only has_threads() may follow.
   void end_threads();
 

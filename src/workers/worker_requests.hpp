@@ -51,10 +51,6 @@ class WorkerRequests {
     return threads_[index].has_publication_request.load(relaxed);
   }
 
-  /// A worker fails instead of publishing a larger chunk.
-  [[nodiscard]] std::size_t get_max_chunk_size() const { return max_chunk_size_.load(relaxed); }
-  void set_max_chunk_size(std::size_t size) { store_if_changed(max_chunk_size_, size); }
-
   /// True after a stop or an exception.
   [[nodiscard]] bool is_halted() const { return signals_->task_signals.is_halted.load(relaxed); }
   [[nodiscard]] const TaskSignals& get_task_signals() const { return signals_->task_signals; }
@@ -138,7 +134,6 @@ class WorkerRequests {
   alignas(cache_line_size) std::shared_ptr<SharedSignals> signals_;
   std::atomic<bool> has_reserve_ = false;
   std::atomic<std::uint64_t> collection_count_ = 0;
-  std::atomic<std::size_t> max_chunk_size_ = SIZE_MAX;
   std::uint32_t worker_count_;
   std::vector<ThreadState> threads_;
 

@@ -1,9 +1,10 @@
-// Searches with extreme sizes or durations, for the tests of open bugs. The environment variable SEARCH_NAME
+// Searches with extreme sizes or durations. The environment variable SEARCH_NAME
 // selects one. All control files are in the working directory.
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <stdexcept>
 #include <thread>
 
 #include "lifeline/lifeline.hpp"
@@ -42,8 +43,10 @@ struct Leaves {
   std::uint64_t payload_size = 0;
   std::uint64_t allocation_size = 0;
   std::uint64_t solution_count = 0;
+  std::uint64_t error_size = 0;
   std::uint32_t leaf_ms = 0;
   bool has_keys = false;
+  bool has_payload_in_key = false;
   bool has_blocked_task = false;
 
   void declare_arguments(lifeline::Arguments& arguments) {
@@ -52,6 +55,8 @@ struct Leaves {
     arguments.add("--payload-size", "The bytes in the task of a leaf", payload_size);
     arguments.add("--allocation-size", "The bytes that a leaf allocates", allocation_size);
     arguments.add("--solution-count", "The solutions that a leaf emits", solution_count);
+    arguments.add("--error-size", "A leaf throws an exception with this many bytes", error_size);
+    arguments.add_flag("--payload-in-key", "With --keys: each key contains the payload", has_payload_in_key);
     arguments.add("--leaf-ms", "The duration of a leaf", leaf_ms);
     arguments.add_flag("--keys", "Spawn the leaves with keys", has_keys);
     arguments.add_flag("--blocked-task", "A task before the leaves waits for the file `release`",
@@ -64,7 +69,7 @@ struct Leaves {
     for (std::uint64_t index = 0; index < leaf_count; ++index) {
       Task leaf{Kind::leaf, index, std::string(payload_size, 'x')};
       if (has_keys) {
-        context.spawn_unique(index, leaf);
+        context.spawn_unique(std::pair(index, has_payload_in_key ? leaf.payload : ""), leaf);
       } else {
         context.spawn(std::move(leaf));
       }
@@ -77,6 +82,9 @@ struct Leaves {
   void execute_leaf(const Task& task, lifeline::Context<Leaves>& context) const {
     count_call("leaves");
     std::this_thread::sleep_for(milliseconds(leaf_ms));
+    if (error_size > 0) {
+      throw std::runtime_error("first" + std::string(error_size, '.') + "last");
+    }
     const std::string buffer(allocation_size, 'x');
     for (std::uint64_t index = 0; index < solution_count; ++index) {
       context.emit((task.index * solution_count) + index);

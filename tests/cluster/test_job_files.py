@@ -395,7 +395,8 @@ def test_failed_write_of_the_last_report_is_repeated(cluster):
     cluster.kill_processes()
 
 
-def test_solutions_wait_for_a_full_disk(cluster):
+def fill_solution_disk(cluster):
+    """Return the file whose existence makes the disk full, and the path for `--solutions`."""
     full_path, solution_path = cluster.directory / "full", cluster.directory / "solutions.jsonl"
     full_path.touch()
     cluster.command_prefix = [
@@ -405,6 +406,21 @@ def test_solutions_wait_for_a_full_disk(cluster):
         f"SLOW_STORAGE_FULL_PATH={full_path}",
     ]
     cluster.program = "lifeline-leaf-search"
+    return full_path, solution_path
+
+
+def test_solutions_that_do_not_fit_for_300_leases_suspend_the_job(cluster):
+    full_path, solution_path = fill_solution_disk(cluster)
+    node = cluster.start_node(1000, "--solutions", solution_path, "--lease-ms", 50)
+    node.assert_exit_code(75)
+    assert "--solutions: the file system has been full for 15 s" in node.read_stderr()
+    full_path.unlink()
+    cluster.start_node().assert_exit_code(0)
+    assert sorted(json.loads(line)[0] for line in solution_path.read_text().splitlines()) == list(range(1000))
+
+
+def test_solutions_wait_for_a_full_disk(cluster):
+    full_path, solution_path = fill_solution_disk(cluster)
     nodes = cluster.start_nodes(2, 1000, "--solutions", solution_path)
     wait_until(lambda: any("No space left" in node.read_stderr() for node in nodes), "a warning")
     cluster.wait_for_members(nodes)

@@ -1,11 +1,8 @@
 """Open bugs that delay an update or a result, or take too much CPU time or memory."""
 
-import json
 import os
 import resource
 import time
-
-import numpy
 
 import lifeline
 from outages.known_issues.known_issue import (
@@ -101,43 +98,6 @@ def test_write_after_the_update_of_a_task_takes_about_a_second(tmp_path):
     get_control_path("release").touch()
     assert job.wait(120).result == 1
     assert_time_promise(min(durations_s), 2, DEFAULT_TIMEOUT_S, "the faster write")
-
-
-class Histogram(lifeline.Search):
-    """A chain of tasks, the first of which fills the bins. It ends once the file `end_name` exists."""
-
-    def __init__(self, bin_count, end_name):
-        self.bin_count, self.end_name = bin_count, end_name
-
-    def make_root(self):
-        return 0
-
-    def execute(self, index, context):
-        time.sleep(0.01)
-        if index == 0:
-            context.add(numpy.full(self.bin_count, 2**60))
-        get_control_path(f"started-{self.end_name}").touch()
-        if not get_control_path(self.end_name).exists():
-            context.spawn(index + 1)
-
-    def report(self, result):
-        return len(result)
-
-
-@mark_known_issue("partial results of earlier instances fill each report of 4 MiB", is_deterministic=False)
-def test_small_instance_gets_its_line_while_large_ones_run(tmp_path):
-    bin_count = 300_000 if HAS_TRIGGER else 10
-    searches = [Histogram(bin_count, "large"), Histogram(bin_count, "large"), Histogram(1, "small")]
-    job = lifeline.submit(searches, job_dir=tmp_path / "job", workers=3, compare_with_caller=False)
-    lines_path = job.directory / "instances.jsonl"
-    poll_condition(lambda: len(list(tmp_path.glob("started-*"))) == 2, 10)
-    time.sleep(2)  # Each instance passes a checkpoint.
-    get_control_path("small").touch()
-    has_line = poll_condition(lambda: lines_path.exists() and lines_path.read_text().endswith("\n"), 5)
-    get_control_path("large").touch()
-    assert [instance.result for instance in job.wait(120).result.instances] == [bin_count, bin_count, 1]
-    assert {json.loads(line)["index"] for line in lines_path.read_text().splitlines()} == {0, 1, 2}
-    assert_promise(has_line, "the small instance has no line 5 s after its end", has_known_symptom=True)
 
 
 class Subsets(lifeline.BranchAndBound):

@@ -5,7 +5,7 @@ lifeline_add_test(simulation_test LABEL simulation TIMEOUT 1800
           starved_coordinator_test.cpp study_test.cpp table_read_test.cpp task_rules_test.cpp workload_test.cpp client_log_test.cpp client_wait_test.cpp
           idleness_test.cpp overload_test.cpp partial_partition_test.cpp silent_join_test.cpp awaited_replica_test.cpp slow_node_test.cpp solution_rules_test.cpp split_rules_test.cpp speculation_rules_test.cpp
           finished_round_test.cpp worker_stop_test.cpp seed_member_test.cpp snapshot_cost_test.cpp large_job_test.cpp
-          constant_churn_test.cpp pool_share_test.cpp
+          constant_churn_test.cpp large_task_test.cpp pool_share_test.cpp
           evicted_replica_test.cpp object_memory_test.cpp packet_budget_test.cpp pending_record_test.cpp uncommitted_update_test.cpp
   DEPENDS lifeline_simulation)
 

@@ -147,7 +147,7 @@ TEST_P(Mutations, DivergingBackupIsCaught) {
   mutate_messages<Append>([](Append& append) {
     for (LogEntry& entry : append.entries) {
       if (entry.kind == LogEntry::Kind::command) {
-        auto checkpoint = decode<Checkpoint>(entry.bytes.get_view());
+        auto checkpoint = decode<Checkpoint>(entry.bytes);
         checkpoint.progress.result_deltas.clear();
         entry.bytes = SharedBytes(encode(checkpoint));
       }

@@ -191,7 +191,7 @@ TEST_P(ObjectRules, R11CheckpointKeepsTheWitnessOfALostProposal) {
         const std::optional<ChannelData> data = read_message<ChannelData>(packet);
         return packet.source == source &&
                (packet.get_type() == MessageType::object_request ||
-                (data && !data->payloads.empty() && is_deferred_batch(data->payloads[0].get_view())));
+                (data && !data->payloads.empty() && is_deferred_batch(data->payloads[0].bytes.get_view())));
       },
       2s);
   proposer.get_objects().propose_solution(best_value);

@@ -43,7 +43,8 @@ class PendingRecords : public Scenario {
       for (const RelayedMessage& message :
            read_message<RelayBundle>(packet).value_or(RelayBundle{}).messages) {
         if (message.origin != root_id && message.type != MessageType::object_reply &&
-            message.body.get_view().find(encode(make_named_address("best").id_high)) != BytesView::npos) {
+            join_splices(message.body).get_view().find(encode(make_named_address("best").id_high)) !=
+                BytesView::npos) {
           senders->insert(message.origin);
         }
       }

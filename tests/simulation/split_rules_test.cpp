@@ -95,7 +95,7 @@ TEST_P(SplitRules, R49UpdatesInTransitReachBothHalvesOnce) {
   block_packets(
       [](const Packet& packet) {
         const std::optional<ChannelData> data = read_message<ChannelData>(packet);
-        return data && !data->payloads.empty() && is_deferred_batch(data->payloads[0].get_view());
+        return data && !data->payloads.empty() && is_deferred_batch(data->payloads[0].bytes.get_view());
       },
       1s);
   get_cluster().run_for(500ms);

@@ -139,13 +139,23 @@ inline std::size_t count_spliced_bytes(const Splices& splices) {
   return size;
 }
 
-/// An encoding that shares its large values instead of containing them.
+/// An encoding that shares its large values instead of containing them. It is encoded like the bytes that it
+/// stands for, and decoded without splices.
 struct SplicedBytes {
-  SharedBytes bytes;
-  Splices splices;
+  SplicedBytes() = default;
+  // NOLINTBEGIN(google-explicit-constructor): plain bytes are the common case.
+  SplicedBytes(Bytes plain_bytes) : bytes(std::move(plain_bytes)) {}
+  SplicedBytes(SharedBytes other_bytes, Splices large_values = {})
+      : bytes(std::move(other_bytes)), splices(std::move(large_values)) {}
+  // NOLINTEND(google-explicit-constructor)
 
   [[nodiscard]] std::size_t size() const { return bytes.size() + count_spliced_bytes(splices); }
   [[nodiscard]] bool empty() const { return bytes.empty(); }
+
+  // NOLINTBEGIN(*-non-private-member-variables-in-classes)
+  SharedBytes bytes;
+  Splices splices;
+  // NOLINTEND(*-non-private-member-variables-in-classes)
 };
 
 }  // namespace lifeline::detail

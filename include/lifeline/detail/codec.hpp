@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <concepts>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -116,6 +117,29 @@ class Encoder {
     output_->append(static_cast<const char*>(data), size);
   }
 
+  /// Like write_raw(), but makes a splice of a large value.
+  void write_raw_shared(const SharedBytes& value) {
+    if (splices_ != nullptr && value.size() >= min_zero_copy_size) {
+      splices_->push_back({.offset = output_->size(), .bytes = value});
+    } else {
+      output_->append(value.get_view());
+    }
+  }
+
+  /// Writes the bytes that `value` stands for, without their length.
+  void write_raw_spliced(const SplicedBytes& value) {
+    if (value.splices.empty()) {
+      return write_raw_shared(value.bytes);
+    }
+    std::size_t offset = 0;
+    for (const Splice& splice : value.splices) {
+      output_->append(value.bytes.get_view().substr(offset, splice.offset - offset));
+      write_raw_shared(splice.bytes);
+      offset = splice.offset;
+    }
+    output_->append(value.bytes.get_view().substr(offset));
+  }
+
   void write_length(std::uint64_t length) {
     for (; length >= 0x80; length >>= 7U) {
       output_->push_back(static_cast<char>(length | 0x80U));
@@ -149,7 +173,8 @@ class Encoder {
                          encoding == Encoding::opaque) {
       write_leaf(value);
     } else if constexpr (encoding == Encoding::shared_bytes) {
-      write_shared_bytes(value);
+      write_length(value.size());
+      write_raw_shared(value);
     } else if constexpr (encoding == Encoding::optional) {
       write(value.has_value());
       if (value) {
@@ -250,15 +275,6 @@ class Encoder {
     }
   }
 
-  void write_shared_bytes(const SharedBytes& value) {
-    write_length(value.size());
-    if (splices_ != nullptr && value.size() >= min_zero_copy_size) {
-      splices_->push_back({.offset = output_->size(), .bytes = value});
-    } else {
-      output_->append(value.get_view());
-    }
-  }
-
   Bytes* output_;
   Splices* splices_;
   const char* key_role_ = nullptr;  ///< Null unless this is a key encoder.
@@ -269,7 +285,7 @@ class Encoder {
 class Decoder {
  public:
   explicit Decoder(BytesView input) : input_(input) {}
-  explicit Decoder(const SplicedBytes& input)
+  explicit Decoder(const std::same_as<SplicedBytes> auto& input)
       : input_(input.bytes.get_view()), input_size_(input_.size()), splices_(input.splices) {}
 
   [[nodiscard]] BytesView get_remainder() const { return input_; }
@@ -481,6 +497,22 @@ class Decoder {
   std::span<const Splice> splices_;
 };
 
+}  // namespace lifeline::detail
+
+/// The encoding of a value with splices must be contiguous when it is decoded, as a received message is.
+template <>
+struct lifeline::Serializer<lifeline::detail::SplicedBytes> {
+  static void encode(detail::Encoder& encoder, const detail::SplicedBytes& value) {
+    encoder.write_length(value.size());
+    encoder.write_raw_spliced(value);
+  }
+  static void decode(detail::Decoder& decoder, detail::SplicedBytes& value) {
+    value = decoder.read<detail::SharedBytes>();
+  }
+};
+
+namespace lifeline::detail {
+
 /// Returns the concatenated encodings of `values`.
 template <typename... Values>
 Bytes encode(const Values&... values) {
@@ -558,7 +590,18 @@ SplicedBytes encode_spliced(const Values&... values) {
   Bytes bytes;
   Splices splices;
   Encoder(bytes, &splices).write(std::tie(values...));
-  return {.bytes = SharedBytes(std::move(bytes)), .splices = std::move(splices)};
+  return {SharedBytes(std::move(bytes)), std::move(splices)};
+}
+
+/// Returns the bytes that `value` stands for. That copies them if it has splices.
+inline SharedBytes join_splices(const SplicedBytes& value) {
+  if (value.splices.empty()) {
+    return value.bytes;
+  }
+  Bytes bytes;
+  bytes.reserve(value.size());
+  Encoder(bytes).write_raw_spliced(value);
+  return SharedBytes(std::move(bytes));
 }
 
 /// Decodes one value that spans all of `input`, which is bytes, SplicedBytes or a Decoder. A decoded

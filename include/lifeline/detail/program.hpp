@@ -157,6 +157,7 @@ struct RunningTask {
   EncodedBag bag;  ///< That task, and the unpublished result of the tasks before it unless that is large.
   ResultDelta result{};                    ///< Detaches a large result.
   std::uint64_t completed_task_count = 0;  ///< In the current call of process_tasks().
+  Bytes solutions{};                       ///< Of the tasks before it. The bag no longer has them.
 };
 
 /// What is known of a task that has crashed or thrown. Each field is empty if the bag cannot provide it.
@@ -253,8 +254,8 @@ class WorkerBag {
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
   /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
   /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
-  /// nothing if the worker is between tasks, or may be changing its result, updates or key records. After a
-  /// success, the caller may use take_completed_key_records() while it holds the mutex.
+  /// nothing if the worker is between tasks, or may be changing its result, updates, solutions or key
+  /// records. After a success, the caller may use take_completed_key_records() while it holds the mutex.
   virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
     return std::nullopt;
   }

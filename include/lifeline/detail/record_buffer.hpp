@@ -5,20 +5,21 @@
 #include <utility>
 
 #include "lifeline/detail/block_writer.hpp"
+#include "lifeline/detail/json.hpp"
 #include "lifeline/detail/program.hpp"
 #include "lifeline/detail/spawn_key.hpp"
 
 namespace lifeline::detail {
 
-/// The key records that one worker's tasks have spawned since its last publication. It allocates nothing
-/// before the first record.
+/// The key records that one worker's tasks have spawned, and the solutions that they have emitted, since its
+/// last publication. It allocates nothing before the first record.
 class RecordBuffer {
  public:
   /// `task_number` must outlive the buffer. See TaskStack::get_task_number.
   void track_tasks(const std::uint64_t& task_number) { task_number_ = &task_number; }
 
-  /// During the batch, another thread may call take_completed_blocks() as WorkerBag::isolate_running_task
-  /// describes, unless is_writing().
+  /// During the batch, another thread may call take_completed_blocks() and take_completed_solutions() as
+  /// WorkerBag::isolate_running_task describes, unless is_writing().
   void begin_batch(const YieldCondition& condition) {
     condition_ = condition;
     last_writer_.task_number = no_task_number;
@@ -53,6 +54,24 @@ class RecordBuffer {
          .task = key_bytes.starts_with(task_bytes) ? std::nullopt : std::optional(task_bytes)});
   }
 
+  void add_solution(const auto& solution) {
+    begin_writing();
+    append_json_line(solutions_, solution);
+    end_writing();
+  }
+
+  [[nodiscard]] std::size_t get_solution_size() const { return solutions_.size(); }
+  Bytes take_solutions() { return std::exchange(solutions_, {}); }
+
+  /// Like take_solutions(), but keeps those of the running task. Requires track_tasks().
+  Bytes take_completed_solutions() {
+    update_last_writer();
+    Bytes lines = solutions_.substr(0, last_writer_.solution_offset);
+    solutions_.erase(0, std::exchange(last_writer_.solution_offset, 0));
+    return lines;
+  }
+
+  /// Of the key records.
   [[nodiscard]] std::size_t get_byte_count() const {
     return words_.get_byte_count() + records_.get_byte_count();
   }
@@ -81,16 +100,17 @@ class RecordBuffer {
  private:
   static constexpr std::uint64_t no_task_number = 0;
 
-  /// The latest task that has added a record, and the positions of its first records.
+  /// The latest task that has added a record or solution, and the positions of its first ones.
   struct TaskOffsets {
     std::uint64_t task_number = no_task_number;
     std::size_t word_offset = 0;
     std::size_t record_offset = 0;
+    std::size_t solution_offset = 0;
   };
 
   [[gnu::always_inline]] void update_last_writer() {
     if (*task_number_ != last_writer_.task_number) {
-      last_writer_ = {*task_number_, words_.get_byte_count(), records_.get_byte_count()};
+      last_writer_ = {*task_number_, words_.get_byte_count(), records_.get_byte_count(), solutions_.size()};
     }
   }
 
@@ -135,6 +155,7 @@ class RecordBuffer {
 
   BlockWriter words_{RecordFormat::words};
   BlockWriter records_{RecordFormat::general};
+  Bytes solutions_;
   YieldCondition condition_;
   const std::uint64_t* task_number_ = &no_task_number;
   TaskOffsets last_writer_;

@@ -139,15 +139,14 @@ class SearchBag : public WorkerBag {
   }
   void insert_detached_part(ResultTable& table) override { result_.insert_detached_part(table); }
 
-  Bytes take_solutions() override { return std::exchange(solutions_, {}); }
-  [[nodiscard]] std::size_t get_solution_size() const override { return solutions_.size(); }
+  Bytes take_solutions() override { return records_.take_solutions(); }
+  [[nodiscard]] std::size_t get_solution_size() const override { return records_.get_solution_size(); }
 
   RecordBlocks take_key_records() override { return records_.take_blocks(); }
   RecordBlocks take_completed_key_records() override { return records_.take_completed_blocks(); }
   [[nodiscard]] std::size_t get_key_record_size() const override { return records_.get_byte_count(); }
 
-  /// Another thread cannot take the solutions of the completed tasks while a task may be adding to them.
-  [[nodiscard]] bool allows_inspection() const override { return is_inspectable && !has_solution_file_; }
+  [[nodiscard]] bool allows_inspection() const override { return is_inspectable; }
 
   /// The held chunk carries an unpublished result that is not detached, because the worker's later delta will
   /// contain it too.
@@ -166,7 +165,8 @@ class SearchBag : public WorkerBag {
         }
         return RunningTask{.bag = std::move(held_bag),
                            .result = result ? ResultDelta() : result_.make_large_delta(),
-                           .completed_task_count = inspection->completed_task_count};
+                           .completed_task_count = inspection->completed_task_count,
+                           .solutions = records_.take_completed_solutions()};
       }
     }
     return std::nullopt;
@@ -207,9 +207,8 @@ class SearchBag : public WorkerBag {
 
  protected:
   std::uint64_t run_batch(const YieldCondition& condition, const auto& process) {
-    BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
-                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_,
-                               &control_);
+    BagContext<Search> context(condition, result_.begin_change(), *round_, service_, has_solution_file_,
+                               &records_, &bound_state_, &control_);
     if constexpr (HasWorker<Search>) {
       control_.worker = std::addressof(workers_->get_worker(*search_));
     }
@@ -417,7 +416,6 @@ class SearchBag : public WorkerBag {
   WorkerService* service_;
   const ThreadWorkers* workers_;
   bool has_solution_file_;
-  Bytes solutions_;
   RecordBuffer records_;
   TaskControl control_;
   WorkerResult<Result> result_;

@@ -33,16 +33,6 @@ def test_slow_combine_of_a_small_result_evicts_no_node(cluster):
     assert_result_without_eviction(cluster, 2**13, timeout_s=40)
 
 
-def test_very_large_task_evicts_no_node(cluster):
-    """With the default lease, evictions would take tasks of about 2 GiB."""
-    cluster.program = "value-search"
-    arguments = ["--task-count", 2, "--task-size", 300 << 20, "--task-us", 3_000_000, "--lease-ms", 250]
-    cluster.start_nodes(3, *arguments, worker_count=1)
-    poll_condition(lambda: cluster.has_ended() or list_events(cluster, "evicted"), 30)
-    assert cluster.has_ended() and not list_events(cluster, "evicted")
-    assert "task_too_large" in cluster.read_result()["error"]
-
-
 def test_proposal_of_a_large_witness_evicts_no_node(cluster):
     start_script(cluster, 4, "slow_witness", "--count", 12)
     assert_result_without_eviction(cluster, 12)

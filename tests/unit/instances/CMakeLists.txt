@@ -1,1 +1,1 @@
-lifeline_add_test(instances_test SOURCES instance_bag_test.cpp instance_file_test.cpp DEPENDS lifeline_instances)
+lifeline_add_test(instances_test SOURCES instance_bag_test.cpp instance_report_test.cpp instance_file_test.cpp DEPENDS lifeline_instances)

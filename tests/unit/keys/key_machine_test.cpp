@@ -28,8 +28,8 @@ Keys list_keys(const KeyMachine& machine) {
 
 class KeyMachineTest : public testing::Test, public ChannelWriter {
  public:
-  void send_payload(ShardId /*target*/, SharedBytes payload) override {
-    const auto chunks = std::get<std::vector<Chunk>>(decode<TaskPayload>(payload.get_view()));
+  void send_payload(ShardId /*target*/, SplicedBytes payload) override {
+    const auto chunks = std::get<std::vector<Chunk>>(decode<TaskPayload>(join_splices(payload).get_view()));
     for (const Chunk& chunk : chunks) {
       Decoder decoder(chunk.bytes.get_view());
       const RecordFormat format = decoder.read<std::pair<ChunkKind, RecordFormat>>().second;
@@ -73,8 +73,8 @@ class KeyMachineTest : public testing::Test, public ChannelWriter {
     KeyMachine copy;
     copy.narrow_range(range);
     const std::unique_ptr<StateCapture> capture = machine.capture_state();
-    while (const std::optional<Bytes> piece = capture->read_piece()) {
-      copy.restore_piece(*piece);
+    while (const std::optional<SplicedBytes> piece = capture->read_piece()) {
+      copy.restore_piece(join_splices(*piece).get_view());
     }
     return copy;
   }

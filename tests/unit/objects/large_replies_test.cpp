@@ -322,6 +322,23 @@ TEST_F(LargeReplies, ClientThatReceivesItsResultSlowlyKeepsItsSession) {
   EXPECT_EQ(get_count(client.run_call(make_log_call(Inspect{}))), 1U);
 }
 
+TEST_F(LargeReplies, IdleClientSurvivesTheLossOfItsAcknowledgement) {
+  Sender& client = add_sender();
+  client.run_call(make_log_call(Increment{33 * mebibyte}));
+  client.loss_probability = 1;
+  client.exchange_messages();
+  client.loss_probability = 0;
+  ASSERT_GT(get_shard().get_reply_bytes(), 32 * mebibyte);
+  for (int lease_count = 0; lease_count < 10; lease_count += expiry_interval_lease_count) {
+    for (int count = 0; count < 100 * expiry_interval_lease_count; ++count) {
+      client.exchange_messages();  // Takes a hundredth of the lease.
+    }
+    get_shard().execute_request({.kind = ObjectRequest::Kind::expire_sessions});
+  }
+  ASSERT_EQ(get_shard().get_session_count(), 0U);
+  EXPECT_EQ(get_count(client.run_call(make_log_call(Increment{}))), 1U);
+}
+
 TEST_F(LargeReplies, OversizedResultIsAnErrorAndChangesNothing) {
   Sender& client = add_sender();
   EXPECT_EQ(client.run_call(make_log_call(Increment{max_result_size}))->status, CallStatus::too_large);

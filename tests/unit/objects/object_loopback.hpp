@@ -109,8 +109,8 @@ class ObjectLoopback : public testing::Test {
   void copy_shard(std::uint32_t index) {
     const std::unique_ptr<StateCapture> capture = shards_.at(index)->capture_state();
     shards_.at(index) = std::make_unique<ObjectState>();
-    while (const std::optional<Bytes> piece = capture->read_piece()) {
-      shards_.at(index)->restore_piece(*piece);
+    while (const std::optional<SplicedBytes> piece = capture->read_piece()) {
+      shards_.at(index)->restore_piece(join_splices(*piece).get_view());
     }
   }
 

@@ -22,8 +22,8 @@ Operation make_test_operation(std::uint64_t index, Opcode opcode, BytesView argu
 template <typename Target>
 std::size_t restore_capture(StateCapture& capture, Target& target) {
   std::size_t max_piece_size = 0;
-  while (const std::optional<Bytes> piece = capture.read_piece()) {
-    target.restore_piece(*piece);
+  while (const std::optional<SplicedBytes> piece = capture.read_piece()) {
+    target.restore_piece(join_splices(*piece).get_view());
     max_piece_size = std::max(max_piece_size, piece->size());
   }
   return max_piece_size;

@@ -79,9 +79,9 @@ TEST_P(PageCopy, LearnerRestoresTheCapturedObjectsOnItsStrandAndCanChangeThem) {
     Model model = source_model;
     const std::unique_ptr<StateCapture> capture = source.capture_copy();
     change_objects(source, source_model, range);
-    while (std::optional<Bytes> piece = capture->read_piece()) {
+    while (const std::optional<SplicedBytes> piece = capture->read_piece()) {
       EXPECT_LT(piece->size(), 2 * piece_bytes);
-      learner.restore_copy_piece(SharedBytes(std::move(*piece)));
+      learner.restore_copy_piece(join_splices(*piece));
     }
     EXPECT_EQ(learner.get_object_count(), 0U);
     executor_.run_jobs();

@@ -91,8 +91,8 @@ struct DrawTicket {
 };
 
 void restore_pieces(const StateCapture& capture, ObjectState& state) {
-  for (const auto reader = capture.clone(); const std::optional<Bytes> piece = reader->read_piece();) {
-    state.restore_piece(*piece);
+  for (const auto reader = capture.clone(); const std::optional<SplicedBytes> piece = reader->read_piece();) {
+    state.restore_piece(join_splices(*piece).get_view());
   }
 }
 
@@ -126,8 +126,8 @@ class ShardLogTest : public testing::Test {
   void replace_by_learner() {
     auto learner = std::make_unique<ObjectState>();
     for (const auto capture = shard_.state->capture_copy();
-         const std::optional<Bytes> piece = capture->read_piece();) {
-      learner->restore_copy_piece(*piece);
+         const std::optional<SplicedBytes> piece = capture->read_piece();) {
+      learner->restore_copy_piece(join_splices(*piece).get_view());
     }
     shard_.state = std::move(learner);
   }

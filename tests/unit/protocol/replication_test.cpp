@@ -11,8 +11,8 @@ constexpr ShardId peer_shard{1};
 /// Sends each command to `peer_shard`.
 class ForwardingMachine final : public ShardMachine {
  public:
-  void apply_command(BytesView command, ChannelWriter& channels) override {
-    channels.send_payload(peer_shard, SharedBytes(Bytes(command)));
+  void apply_command(const SplicedBytes& command, ChannelWriter& channels) override {
+    channels.send_payload(peer_shard, command);
   }
   void apply_delivery(ShardId /*source*/, BytesView /*payload*/, ChannelWriter& /*channels*/) override {}
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override {
@@ -104,7 +104,7 @@ TEST_F(NewPrimary, R6LateSyncReplyOfADemotedBackupDoesNotReplaceItsCopy) {
 
 TEST_F(NewPrimary, SendsAPayloadOnlyOnceEveryBackupHasItsEntry) {
   start_serving();
-  get_primary().submit_command("x", Urgency::immediate);
+  get_primary().submit_command(Bytes("x"), Urgency::immediate);
   acknowledge_log({NodeId{2}});
   EXPECT_TRUE(take_messages<ChannelData>(NodeId{4}).empty());
   acknowledge_log({NodeId{3}});
@@ -125,7 +125,7 @@ TEST_F(NewPrimary, AppendsADuplicatePayloadOnceAndAcknowledgesItAfterTheCommit) 
 
 TEST_F(NewPrimary, R16DeletionOfAPeerErasesTheOutboxAndBothCountsInOneEntry) {
   start_serving();
-  get_primary().submit_command("x", Urgency::immediate);
+  get_primary().submit_command(Bytes("x"), Urgency::immediate);
   receive_first_payload();
   acknowledge_log();
   delete_peer_shard();

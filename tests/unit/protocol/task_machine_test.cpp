@@ -47,28 +47,28 @@ class TestShard final : private ChannelWriter {
   void receive_payload(BytesView payload) { machine_.apply_delivery(source_id, payload, *this); }
 
   void deliver_payloads(TestShard& target) {
-    for (const SharedBytes& payload : std::exchange(payloads_, {})) {
-      target.receive_payload(payload.get_view());
+    for (const SplicedBytes& payload : std::exchange(payloads_, {})) {
+      target.receive_payload(join_splices(payload).get_view());
     }
   }
 
   void restore_copy(const TestShard& original) {
     const std::unique_ptr<StateCapture> capture = original.machine_.capture_state();
-    while (const std::optional<Bytes> piece = capture->read_piece()) {
-      machine_.restore_piece(*piece);
+    while (const std::optional<SplicedBytes> piece = capture->read_piece()) {
+      machine_.restore_piece(join_splices(*piece).get_view());
     }
   }
 
   static constexpr ShardId source_id{7};
 
  private:
-  void send_payload(ShardId /*target*/, SharedBytes payload) override {
+  void send_payload(ShardId /*target*/, SplicedBytes payload) override {
     payloads_.push_back(std::move(payload));
   }
 
   TextApplication application_;
   TaskMachine machine_{application_};
-  std::vector<SharedBytes> payloads_;
+  std::vector<SplicedBytes> payloads_;
 };
 
 Bytes make_two_fragment_result() {
@@ -194,7 +194,7 @@ TEST(TaskMachine, RestoresEveryKindOfRecordAndPayloadOfFormatVersion1) {
   }
   channels = decode<std::pair<LogIndex, ChannelState>>(pieces.front()).second;
   for (const OutboxItem& item : channels.outboxes.at(root_shard)) {
-    shard.receive_payload(item.payload.get_view());
+    shard.receive_payload(join_splices(item.payload).get_view());
   }
   const TaskMachine& machine = shard.get_machine();
   EXPECT_EQ(shard.get_result(), result);

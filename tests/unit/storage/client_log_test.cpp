@@ -56,7 +56,7 @@ class ClientLogFileTest : public RestartPointTest {
     found_run(directory_.read_state().run_number + 1);
     std::vector<std::uint64_t> numbers;
     for (const LoadEvent& event : load_shard(find_point().state.snapshot, object_shard)) {
-      EXPECT_NE(event.kind, LoadEvent::Kind::error) << event.bytes;
+      EXPECT_NE(event.kind, LoadEvent::Kind::error) << event.bytes.get_view();
       for (const ClientLogRecord& record : event.records) {
         EXPECT_EQ(record.payload.get_view(), std::to_string(record.number));
         numbers.push_back(record.number);

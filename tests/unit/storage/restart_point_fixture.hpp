@@ -88,7 +88,9 @@ class RestartPointTest : public testing::Test {
 
   [[nodiscard]] std::string find_restored_piece() const {
     const RestartPoint point = find_point();
-    return point.state.shards.empty() ? "root" : load_shard(point.state.snapshot, ShardId{1}).front().bytes;
+    return point.state.shards.empty()
+               ? "root"
+               : Bytes(load_shard(point.state.snapshot, ShardId{1}).front().bytes.get_view());
   }
 
   [[nodiscard]] std::vector<LoadEvent> load_shard(const RestoredSnapshot& snapshot, ShardId shard) const {

@@ -163,7 +163,7 @@ TEST_F(RestartPointTest, ShardContinuesInTheFileOfAnotherWriter) {
   ASSERT_EQ(write_manifest(1, 1), "");
   std::vector<Bytes> pieces;
   std::ranges::transform(load_shard(find_point().state.snapshot, ShardId{1}), std::back_inserter(pieces),
-                         &LoadEvent::bytes);
+                         [](const LoadEvent& event) { return Bytes(event.bytes.get_view()); });
   EXPECT_THAT(pieces, testing::ElementsAre("1.1", "second", "third", ""));
 }
 

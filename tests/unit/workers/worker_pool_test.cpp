@@ -141,6 +141,47 @@ TEST(WorkerPool, WithoutWorkersKeepsChunksForThieves) {
   EXPECT_TRUE(driver.get_pool().get_load().is_idle());
 }
 
+/// Each task of a chain emits its number. The last one emits 0 before it blocks, and -1 afterwards.
+struct EmittingChain {
+  static constexpr bool emits_solutions = true;
+  static constexpr int length = 1'000'000;
+  using Task = int;
+  using Result = int;
+
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+  static Task make_root() { return length; }
+
+  static void execute(Task number, Context<EmittingChain>& context) {
+    if (number <= 3) {
+      context.emit(number);
+    }
+    if (number > 0) {
+      return context.spawn(number - 1);
+    }
+    current_barrier->block_task();
+    context.emit(-1);
+  }
+};
+
+TEST(WorkerPool, PublishesTheSolutionsBeforeALongTaskButNotItsOwn) {
+  current_barrier = std::make_shared<Barrier>();
+  const std::shared_ptr<Program> program = make_program<EmittingChain>();
+  program->load_problem(encode(std::string("solutions.jsonl"), EmittingChain{}));
+  PoolDriver driver(program, 1);
+  const auto commit_lines = [&driver] {
+    const Progress progress = driver.commit_progress();
+    return concatenate_bytes(progress.solutions);
+  };
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.get_pool().request_publication();
+  EXPECT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+  EXPECT_EQ(commit_lines(), "3\n2\n1\n");
+  current_barrier->release_tasks();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::is_idle));
+  EXPECT_EQ(commit_lines(), "0\n-1\n");
+}
+
 struct ThrowingSearch {
   using Task = int;
   using Result = int;

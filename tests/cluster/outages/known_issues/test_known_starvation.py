@@ -1,4 +1,4 @@
-"""Large tasks and busy objects starve no heartbeat, copy or wave. These tests need LIFELINE_HEAVY_TESTS=1."""
+"""Busy objects starve no heartbeat, copy or wave. These tests need LIFELINE_HEAVY_TESTS=1."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ import signal
 import time
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
-from limit_job import mark_heavy_test, select_limit_search
+from limit_job import mark_heavy_test
 
 from cluster import DONE_LATENCY_LIMIT_S, NOTICE_S
 from processes import DEFAULT_TIMEOUT_S, poll_condition, throttle_process
@@ -17,45 +17,6 @@ from proxy import ProxyNetwork
 pytestmark = mark_heavy_test
 
 LATE_HANDOVER_ERROR = "the handover was incomplete at the leave timeout"
-
-
-def run_until_eviction(cluster, node_count, *arguments):
-    """Return the result document. No node may be evicted before it."""
-    select_limit_search(cluster, "leaves")
-    nodes = cluster.start_nodes(node_count, *arguments, worker_count=1)
-    cluster.wait_for_stable_members(nodes)
-    (cluster.directory / "start").touch()
-
-    def list_evictions():
-        return [event["detail"] for node in nodes for event in node.read_events("evicted")]
-
-    poll_condition(lambda: cluster.has_ended() or list_evictions(), 2 * DEFAULT_TIMEOUT_S)
-    evictions = list_evictions()
-    assert_promise(not evictions, evictions, all(node.get_exit_code() in (None, 0) for node in nodes))
-    return cluster.wait_for_result()
-
-
-@mark_known_issue("the network thread encodes all solutions of a task as one log entry", False)
-def test_task_with_very_many_solutions_evicts_no_node(cluster):
-    solution_count, leaf_count = 120_000_000, 1 if HAS_TRIGGER else 2000
-    options = ["--solution-count", solution_count // leaf_count, "--solutions", "solutions.jsonl"]
-    document = run_until_eviction(cluster, 3, leaf_count, *options, "--lease-ms", 1000)
-    assert (document["result"], document["solutions"]["line_count"]) == (leaf_count, solution_count)
-
-
-@mark_known_issue("one poll of the network thread copies a chunk for every waiting thief", False)
-def test_several_tasks_within_the_size_limit_evict_no_node(cluster):
-    """The lease scales the limit to 128 MiB."""
-    leaf_count = 8 if HAS_TRIGGER else 800
-    options = ["--payload-size", 600_000_000 // leaf_count, "--leaf-ms", 16_000 // leaf_count]
-    assert run_until_eviction(cluster, 5, leaf_count, *options, "--lease-ms", 500)["result"] == leaf_count
-
-
-@mark_known_issue("the size of a keyed spawn is not checked", False)
-def test_keyed_task_above_the_size_limit_evicts_no_node(cluster):
-    options = ["--payload-size", 256 << 20, "--leaf-ms", 2000, *["--keys"] * HAS_TRIGGER]
-    document = run_until_eviction(cluster, 5, 2, *options, "--lease-ms", 500)
-    assert document["result"] == 2 or "task_too_large" in document["error"], document
 
 
 def assert_leave_promise(cluster, leavers):
