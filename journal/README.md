@@ -88,6 +88,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The parallel restore](parallel-restore.md)
 - [Members without the job directory](storage-writers.md)
 - [One job, one history: the order of runs](run-ranks.md)
+- [May a run without the job directory publish its answer?](unconfirmed-results.md)
 - [Output commit](output-commit.md)
 - [Model checking of output commit](output-commit-model.md)
 - [The files of the client log](client-log-files.md)

@@ -24,7 +24,7 @@ The directory lists at most 16 members. Those tell the old voters and a sample o
 ## Two runs that cannot meet
 
 If every listed member has gone and the new node has another address, neither side knows the other. Release 0.3.0 refused to start then, by a marker. That also refused every restart after a kill of all nodes, which looks the same
-from the directory. The second run stays allowed: the old one answers no client and cannot store its result in the directory. It wastes its machines, and its members print their own answer.
+from the directory. The second run stays allowed: the old one answers no client and cannot store its result in the directory. It wastes its machines, and its members print their own answer, unless [the job has had a client](unconfirmed-results.md).
 
 ## The simulator
 

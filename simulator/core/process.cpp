@@ -324,7 +324,9 @@ void Process::follow_result_writer_role() {
   }
   const ResultWriterRole role = node_->get_result_writer_role();
   const bool is_stored = spec_.has_shared_directory ? cluster_->is_result_stored() : has_own_result_;
-  if (is_stored || role.kind == ResultWriterRole::Kind::lost) {
+  const bool needs_confirmation = !spec_.has_shared_directory && node_->get_view()->outcome.has_clients;
+  if (is_stored || role.kind == ResultWriterRole::Kind::lost ||
+      (needs_confirmation && role.kind == ResultWriterRole::Kind::observe)) {
     has_ended_result_writer_role_ = true;
     node_->end_result_writer_role(is_stored);
     poll_time_ = cluster_->get_time();
@@ -334,6 +336,8 @@ void Process::follow_result_writer_role() {
                        node_->get_view()->is_round_finished ||
                        role.text == SharedBytes(cluster_->get_settings().workload.get_expected_result()),
                    "exact result", "p{} stores another result than the expected one", index_);
+    check_property(!needs_confirmation || cluster_->is_result_stored(), "result handover",
+                   "p{} stores a result that the job directory lacks (R133)", index_);
     cluster_->get_events().schedule_after(cluster_->get_settings().result_write_time, [this] {
       apply_input([this](Node& node) {
         if (cluster_->get_settings().is_result_disk_full) {

@@ -157,6 +157,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
     total.omits_results |= summary.omits_results;
+    total.has_clients |= summary.has_clients;
     total.provisional_read = std::max(total.provisional_read, summary.provisional_read);
     if (!summary.incumbent.empty()) {
       total.incumbent = std::move(summary.incumbent);
@@ -288,6 +289,16 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
     return fail_job(fmt::format("result_too_large: the result or round has {} bytes, and the limit is {}",
                                 output.size(), max_value_size));
   }
+  // R133: the solution file of a later run may be at the same path.
+  if (outcome->is_final && summary.has_clients && summary.solutions.size > 0 &&
+      context_.get_view().find_directory_holder() == nullptr) {
+    final_summary_.reset();
+    return coordinator_.propose_outcome(
+        {.state = RunState::lost,
+         .text = SharedBytes("no member has the job directory, which a job with clients needs to publish its "
+                             "solution file"),
+         .may_continue = true});
+  }
   const std::optional<ValueHandle> handle = phase_values_.poll_output_handle(output);
   if (!handle || (outcome->is_final && !solutions_.poll_publication(summary.solutions))) {
     return;
@@ -298,7 +309,8 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
                                   .result_id = handle->id,
                                   .statistics = summary.statistics,
                                   .solutions = summary.solutions,
-                                  .are_solutions_verified = solutions_.is_file_verified()});
+                                  .are_solutions_verified = solutions_.is_file_verified(),
+                                  .has_clients = summary.has_clients});
   } else {
     const std::uint64_t index = context_.get_view().phase.index + 1;
     coordinator_.propose_phase(

@@ -112,7 +112,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   const View& view = status.run->view;
   status.epoch = view.epoch;
   status.invocation = status.run->invocation;
-  if (view.has_ended()) {
+  if (view.has_ended() && !view.outcome.has_clients) {  // R133: only the stored result finishes such a job.
     return {
         .state = view.outcome.state == RunState::lost ? RunState::suspended : view.outcome.state,
         .cause = std::string(view.outcome.state == RunState::finished ? "" : view.outcome.text.get_view()),

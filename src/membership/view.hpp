@@ -164,6 +164,7 @@ struct RunOutcome {
   SolutionDigest solutions;
   bool are_solutions_verified = true;  ///< False if the file was published without being read.
   bool may_continue = false;           ///< The nodes that are not leaving go on to a new run.
+  bool has_clients = false;            ///< R133: the job has `finished` after logging requests of clients.
 };
 
 /// The memory limits of a set of members. The default stands for unknown ones.

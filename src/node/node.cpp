@@ -67,6 +67,12 @@ void Node::request_cancellation(std::string cause) {
       {.suspension = Suspension{.cause = std::move(cause), .kind = Suspension::Kind::cancellation}});
 }
 
+void Node::request_unsaved_suspension(std::string cause) {
+  if (std::optional<EndRequest>& end = lifecycle_->requests_.end; !end) {
+    end = EndRequest{.state = RunState::suspended, .cause = std::move(cause)};
+  }
+}
+
 std::optional<SnapshotId> Node::request_snapshot() {
   MemberStack* member = lifecycle_->find_member();
   return member != nullptr ? std::optional(member->request_snapshot()) : std::nullopt;
@@ -169,8 +175,8 @@ ResultWriterRole Node::get_result_writer_role() const {
   const std::optional<SharedBytes> text =
       lifecycle_->values_.store->open_value({.inline_bytes = outcome.text, .id = outcome.result_id})
           .find_bytes();
-  const bool has_own_directory = !lifecycle_->options_.process.has_shared_directory;
-  return {.kind = text && has_own_directory ? ResultWriterRole::Kind::store : ResultWriterRole::Kind::observe,
+  const bool may_store = !lifecycle_->options_.process.has_shared_directory && !outcome.has_clients;
+  return {.kind = text && may_store ? ResultWriterRole::Kind::store : ResultWriterRole::Kind::observe,
           .text = text};
 }
 

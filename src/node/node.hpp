@@ -119,6 +119,8 @@ class Node {
   void request_end(RunState state, std::string cause);
   /// Like request_end with `cancelled`, but after one attempt to save a final snapshot.
   void request_cancellation(std::string cause);
+  /// Like request_end with `suspended`, but without a final snapshot.
+  void request_unsaved_suspension(std::string cause);
 
   /// Asks for a snapshot, and returns its id; nothing while this node is not a member. View::recovery shows
   /// when it has settled.

@@ -59,7 +59,9 @@ void ResultHandover::on_view(NodeId tree_parent, const WatchedNodes& neighbors) 
                       view.find_member(tree_parent)->process.has_shared_directory;
   earlier_writers_.erase(own_rank, earlier_writers_.end());
   is_broadcast_ = view.has_seed_member();
-  has_turn_ = !view.find_member(context_.get_self())->process.has_shared_directory;
+  const bool has_own_directory = !view.find_member(context_.get_self())->process.has_shared_directory;
+  needs_confirmation_ = has_own_directory && view.outcome.has_clients;
+  has_turn_ = has_own_directory && !needs_confirmation_;
   result_ = values_.get_store().open_value({.inline_bytes = view.outcome.text, .id = view.outcome.result_id});
 }
 
@@ -92,7 +94,9 @@ void ResultHandover::poll(NodeId log_writer) {
   const bool has_failed =
       is_stored_ ? !*is_stored_
                  : writer_role_.kind == ResultWriterRole::Kind::lost || context_.is_due(write_deadline_);
-  const bool needs_no_source = result_.is_complete() || has_failed || (is_stored_ && !is_broadcast_);
+  const bool awaits_confirmation = needs_confirmation_ && !has_turn_;
+  const bool needs_no_source =
+      (result_.is_complete() && !awaits_confirmation) || has_failed || (is_stored_ && !is_broadcast_);
   const ResultStatus status{.needs_no_source = needs_no_source,
                             .has_failed = has_failed,
                             .has_ended_writer_role = has_failed || is_stored_,
@@ -103,8 +107,9 @@ void ResultHandover::poll(NodeId log_writer) {
     }
   }
   // Once the shared directory has the result, only a node with a directory of its own still needs a source.
-  const bool is_source = result_.get_buffer() && writer_role_.kind != ResultWriterRole::Kind::lost &&
-                         (is_broadcast_ || has_failed);
+  const bool is_source = (result_.get_buffer() && writer_role_.kind != ResultWriterRole::Kind::lost &&
+                          (is_broadcast_ || has_failed)) ||
+                         (is_broadcast_ && context_.get_view().outcome.has_clients);
   const bool is_release_decided = poll_peers({log_writer}, &ResultStatus::has_ended_writer_role);
   is_complete_ = is_stored_ && is_release_decided && needs_no_source &&
                  (!is_source || poll_peers(neighbors_, &ResultStatus::needs_no_source)) &&
@@ -112,7 +117,7 @@ void ResultHandover::poll(NodeId log_writer) {
 }
 
 void ResultHandover::update_writer_role() {
-  has_turn_ = has_turn_ || poll_turn();
+  has_turn_ = has_turn_ || (needs_confirmation_ ? poll_confirmation() : poll_turn());
   if (!has_turn_ && !is_broadcast_) {
     return;
   }
@@ -121,7 +126,9 @@ void ResultHandover::update_writer_role() {
       values_.poll_committed_value(result_, is_broadcast_ ? Audience::all_members : Audience::one_node);
   const Duration timeout = context_.get_settings().lease * download_timeout_lease_count;
   if (text && has_turn_) {
-    writer_role_ = {.kind = ResultWriterRole::Kind::store, .text = text};
+    const bool may_store = !needs_confirmation_ || has_final_result_;
+    writer_role_ = {.kind = may_store ? ResultWriterRole::Kind::store : ResultWriterRole::Kind::observe,
+                    .text = text};
     write_deadline_ = context_.schedule_after(context_.get_settings().recovery_timeout +
                                               (max_write_time_per_byte * text->size()));
   } else if (!text &&
@@ -138,6 +145,20 @@ bool ResultHandover::poll_turn() {
     context_.trace_branch("result_writer_replaced");
   }
   return has_turn;
+}
+
+// R133. A writer stays only for its neighbors, so its confirmation may still be in the tree when it has
+// exited.
+bool ResultHandover::poll_confirmation() {
+  if (has_final_result_ || earlier_writers_.empty()) {
+    return true;
+  }
+  static_cast<void>(poll_peers(neighbors_, &ResultStatus::has_final_result));
+  if (poll_peers(earlier_writers_, &ResultStatus::has_ended_writer_role)) {
+    confirmation_deadline_ =
+        std::min(confirmation_deadline_, context_.get_time() + context_.get_settings().lease);
+  }
+  return context_.is_due(confirmation_deadline_);
 }
 
 bool ResultHandover::poll_peers(const std::vector<NodeId>& nodes, bool ResultStatus::* flag) {

@@ -19,7 +19,7 @@ struct ResultQuery {
 struct ResultStatus {
   static constexpr MessageType type = MessageType::result_status;
   static constexpr Lane lane = Lane::control;
-  bool needs_no_source = false;        ///< The sender has the result, or has no more use for it.
+  bool needs_no_source = false;        ///< The sender has the result and its confirmation, or needs neither.
   bool has_failed = false;             ///< The sender cannot store the result, or its write hangs.
   bool has_ended_writer_role = false;  ///< The sender has failed, or `has_final_result` is decided.
   bool has_final_result = false;       ///< See Node::end_result_writer_role.
@@ -30,9 +30,10 @@ struct ResultStatus {
 /// Decides which member stores the outcome of a job, and keeps a large result available until it is stored
 /// (R24).
 ///
-/// A node without the shared directory stores its own copy. Of the others, a node writes only after all of
-/// its predecessors have exited, fallen silent or failed, so a slow disk does not add writers. Only a node
-/// that stores the result downloads it, unless it has to relay it to one that does.
+/// A node without the shared directory stores its own copy, in a job with clients only once the shared one
+/// has the result (R133). Of the others, a node writes only after all of its predecessors have exited, fallen
+/// silent or failed, so a slow disk does not add writers. Only a node that stores the result downloads it,
+/// unless it has to relay it to one that does.
 class ResultHandover {
  public:
   ResultHandover(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -66,6 +67,8 @@ class ResultHandover {
   void on_status(const Sender& sender, const ResultStatus& status);
   void update_writer_role();
   [[nodiscard]] bool poll_turn();
+  /// Returns true once `has_final_result_` is true, or is no longer expected.
+  [[nodiscard]] bool poll_confirmation();
   /// Returns whether each of `nodes` has exited, is silent, or has reported that `flag` is true.
   [[nodiscard]] bool poll_peers(const std::vector<NodeId>& nodes, bool ResultStatus::* flag);
 
@@ -78,6 +81,8 @@ class ResultHandover {
   std::vector<NodeId> earlier_writers_;
   bool waits_for_parent_ = false;
   bool is_broadcast_ = false;  ///< Some member stores its own copy, so the result spreads over the tree.
+  bool needs_confirmation_ = false;
+  Time confirmation_deadline_ = never;
   bool has_turn_ = false;
   Value result_;
   Time download_start_time_ = never;

@@ -11,7 +11,7 @@ struct ResultWriterRole {
   enum class Kind : std::uint8_t {
     wait,     ///< Another node is storing it, or the result is in transit.
     store,    ///< Unless the job directory has it by now.
-    observe,  ///< This process is no member, so it cannot see whether another one is storing it.
+    observe,  ///< This process cannot see whether another one is storing it, and must not do so yet.
     lost,     ///< No reachable node has the result.
   };
 

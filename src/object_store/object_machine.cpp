@@ -104,6 +104,7 @@ void ObjectMachine::Shared::publish_status() {
   object_count.store(store.get_object_count(), relaxed);
   has_tables.store(store.has_tables(), relaxed);
   has_kept_records.store(!state.get_log().get_kept_records().empty(), relaxed);
+  has_logged_requests.store(state.get_log().get_record_count() > 0, relaxed);
   large_set_up_phase_index.store(store.find_set_up_phase(min_large_set_up_bytes).value_or(UINT64_MAX),
                                  relaxed);
   session_count.store(state.get_session_count(), relaxed);

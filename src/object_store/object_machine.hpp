@@ -77,6 +77,7 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] bool has_tables() const { return shared_->has_tables; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_kept_records() const { return shared_->has_kept_records; }
+  [[nodiscard]] bool has_logged_requests() const { return shared_->has_logged_requests; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
   /// Also true while a request of a task is pending.
   [[nodiscard]] bool has_marks() const {
@@ -109,6 +110,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<bool> has_tables = false;
     std::atomic<bool> has_bound_updates = false;
     std::atomic<bool> has_kept_records = false;
+    std::atomic<bool> has_logged_requests = false;
     std::atomic<bool> has_held_updates = false;
     std::atomic<bool> has_marks = false;
     std::atomic<bool> may_lack_update = false;

@@ -489,6 +489,12 @@ std::optional<std::string> HomeService::describe_provisional_read() const {
   return std::nullopt;
 }
 
+bool HomeService::has_logged_requests() const {
+  return std::ranges::any_of(replication_.get_primaries(ShardKind::objects), [](const Primary* primary) {
+    return get_object_machine(*primary).has_logged_requests();
+  });
+}
+
 std::optional<std::string> HomeService::get_display_value() const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     if (std::optional<std::string> value = get_object_machine(*primary).get_display_value()) {

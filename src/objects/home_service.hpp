@@ -75,6 +75,8 @@ class HomeService {
 
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
+  /// Whether a shard of which this node is the primary has logged a client's request, in any run.
+  [[nodiscard]] bool has_logged_requests() const;
 
   /// Returns the JSON value of the object `incumbent`, if this node is its home and the value is a number.
   [[nodiscard]] std::optional<std::string> get_display_value() const;

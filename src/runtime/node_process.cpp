@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "os/platform.hpp"
+#include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/crash_counter.hpp"
 #include "runtime/directory_backoff.hpp"
@@ -198,7 +199,8 @@ class NodeProcess {
       return ExitCode::success;
     }
     return host_.is_interrupted()
-               ? NextStep(report_suspension(interrupt_cause, "stopped without a final snapshot"))
+               ? NextStep(report_suspension(has_reached_time_limit() ? time_limit_cause : interrupt_cause,
+                                            "stopped without a final snapshot"))
                : std::nullopt;
   }
 
@@ -432,7 +434,8 @@ class NodeProcess {
 
   NextStep serve_run(Session& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
-    has_logged_requests_ = end.has_logged_requests;
+    needs_confirmation_ =
+        end.has_logged_requests || (end.view && end.view->outcome.has_clients && end.view->has_seed_member());
     last_writer_address_ = end.last_writer_address;
     remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
@@ -547,6 +550,9 @@ class NodeProcess {
       if (role->kind == ResultWriterRole::Kind::store) {
         return store_result(result, end.job, &exchange);
       }
+      if (!is_shared && outcome.has_clients) {
+        keep_unconfirmed_result(result);
+      }
       observed_result_ = {.run_number = run_number, .document = std::move(result), .job = end.job};
     }
     exchange.complete_writer_role(false);
@@ -554,12 +560,35 @@ class NodeProcess {
     return std::nullopt;
   }
 
+  /// R133: the process goes on to look for a later run. Without one, this file is the only copy of the
+  /// answer.
+  void keep_unconfirmed_result(const ResultDocument& result) {
+    const std::filesystem::path path =
+        directory_.get_path() /
+        fmt::format("unconfirmed-result-{}.json", format_job_id(result.fingerprints.job_id));
+    std::string message = fmt::format(
+        "run {} has finished, but no node with the job directory has confirmed its answer, which lacks any "
+        "update "
+        "that clients have sent to a later run. Start a node on that directory to complete the job",
+        result.run_number);
+    try {
+      replace_file(path, result.text, {.is_durable = true});
+      message += fmt::format(". If there is no later run, the answer in {} is right", path.string());
+    } catch (const std::system_error& error) {
+      host_.write_diagnostic(fmt::format("warning: {}", error.what()));
+    }
+    report_event("result_unconfirmed", message);
+    if (!last_writer_address_.empty()) {
+      seeds_.push_back(last_writer_address_);
+    }
+  }
+
   /// `stored_result` is null if its trailer has shown that it is the result of run `run_number`.
   [[nodiscard]] bool may_release_replies(const ResultDocument* stored_result,
                                          std::uint32_t run_number) const {
     const bool is_own_result = stored_result == nullptr || (stored_result->state == RunState::finished &&
                                                             stored_result->run_number == run_number);
-    return has_logged_requests_ && is_own_result && confirm_result(directory_, run_number);
+    return needs_confirmation_ && is_own_result && confirm_result(directory_, run_number);
   }
 
   /// `exchange` is null if the node of this process is gone.
@@ -698,7 +727,8 @@ class NodeProcess {
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;
   bool has_logged_end_ = false;
-  bool has_logged_requests_ = false;  ///< In the latest session.
+  /// Replies to clients, or members with seeds (R133), wait for the result of the latest session.
+  bool needs_confirmation_ = false;
   std::optional<ObservedResult> observed_result_;
   RunRank announced_run_rank_;  ///< Of the latest run that has announced itself to this process (R130).
   Address last_writer_address_;

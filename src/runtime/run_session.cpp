@@ -13,6 +13,7 @@
 #include "program/mapped_files.hpp"
 #include "program/search_fingerprint.hpp"
 #include "runtime/listen_address.hpp"
+#include "topology/shard_loading.hpp"
 #include "wire/invariant.hpp"
 #include "wire/thread_reserve.hpp"
 
@@ -619,8 +620,9 @@ void RunSession::on_view_change(const View& view) {
 
 void RunSession::update_result_writer_role() {
   if (const ViewPointer view = node_.get_view(); view && is_final_state(view->outcome.state)) {
-    result_exchange_.set_writer_role(node_.get_result_writer_role(),
-                                     view->outcome.result_id && tool_server_.has_recipients());
+    result_exchange_.set_writer_role(node_.get_result_writer_role(), view->outcome.result_id
+                                                                         ? tool_server_.has_recipients()
+                                                                         : view->outcome.has_clients);
   }
 }
 
@@ -655,6 +657,12 @@ void RunSession::poll_signals() {
       serving != nullptr && is_interrupted && node_.get_id() != NodeId::none &&
       !std::exchange(serving->has_requested_suspension, true)) {
     node_.request_end(RunState::suspended, has_reached_time_limit() ? time_limit_cause : interrupt_cause);
+  }
+  // A snapshot needs all shards, which may never fit. No client has been answered, so only tasks are
+  // repeated.
+  if (has_reached_time_limit() && node_.get_id() != NodeId::none &&
+      find_memory_shortage(*node_.get_view(), node_.get_job()->settings.replica_count)) {
+    node_.request_unsaved_suspension(time_limit_cause);
   }
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
     node_.leave_run();

@@ -14,9 +14,10 @@
 namespace lifeline::detail {
 namespace {
 
-/// A large result is not in the view. A failure counts only once the process has found no later run.
+/// A large result is not in the view. A failure, and the result of a job with clients (R133), count only once
+/// a process has found no later run.
 bool needs_stored_result(const RunOutcome& outcome) {
-  return outcome.result_id || outcome.state == RunState::failed;
+  return outcome.result_id || outcome.state == RunState::failed || outcome.has_clients;
 }
 
 }  // namespace

@@ -485,6 +485,7 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
   IdleSummary summary = std::move(*idle_summary);
   summary.statistics = idle_statistics_;
   summary.provisional_read = objects_.get_home().describe_provisional_read();
+  summary.has_clients = objects_.get_home().has_logged_requests();
   for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     TaskMachine& machine = get_task_machine(*primary);
     summary.statistics.merge(machine.get_summary().totals.statistics);

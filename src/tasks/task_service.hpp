@@ -29,6 +29,7 @@ struct IdleSummary {
   bool omits_results = false;                   ///< A result is too large for a wave, so `results` is empty.
   std::optional<std::string> provisional_read;  ///< From ObjectStore::describe_provisional_read.
   SharedBytes incumbent{};                      ///< From FinalIncumbent::poll_home_record.
+  bool has_clients = false;                     ///< From HomeService::has_logged_requests.
 };
 
 /// Chunks that the workers have received.

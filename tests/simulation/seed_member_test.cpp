@@ -22,6 +22,22 @@ class SeedMembers : public ClientScenario {
 
   Process& get_writer() { return get_cluster().get_process(get_view().find_directory_holder()->id); }
 
+  /// Returns how many of 30 members without the directory store the result of a job with clients.
+  std::size_t count_result_copies(const std::function<void()>& inject_fault) {
+    get_settings().result_write_time = 3s;
+    start_seed_job();
+    for (int count = 0; count < 4; ++count) {
+      start_seed_members();
+    }
+    create_counters();
+    inject_fault();
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    wait_until([this] { return get_cluster().get_live_processes().empty(); }, 20s);
+    return std::ranges::count_if(get_cluster().get_processes(), [](const Process& process) {
+      return !process.get_spec().has_shared_directory && process.get_history().has_begun_result_write;
+    });
+  }
+
   void kill_all_and_restart() {
     get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
     get_disk() = {};
@@ -214,6 +230,23 @@ TEST_P(SeedMembers, R214RunWithoutAnyDirectoryAnswersNoClient) {
   EXPECT_EQ(get_view().recovery.started_snapshot, 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_TRUE(call->is_done == 0 || call->status == CallStatus::job_ended);
+}
+
+TEST_P(SeedMembers, R133AllMembersStoreTheResultAfterTheWriter) {
+  EXPECT_EQ(count_result_copies([] {}), 30U);
+}
+
+TEST_P(SeedMembers, R133NoMemberStoresTheResultWithoutAWriter) {
+  EXPECT_EQ(count_result_copies([this] { get_faults().crash_processes({&get_writer()}, CloseMode::reset); }),
+            0U);
+}
+
+TEST_P(SeedMembers, R133NoMemberStoresTheResultIfItsWriterCrashes) {
+  const auto crash_writer_at_end = [this] {
+    wait_until([this] { return get_view().has_ended(); }, 60s);
+    get_faults().crash_processes({&get_writer()}, CloseMode::silent);
+  };
+  EXPECT_EQ(count_result_copies(crash_writer_at_end), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeedMembers, get_scenario_seeds());
