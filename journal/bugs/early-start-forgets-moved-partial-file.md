@@ -17,7 +17,4 @@ original's finished file, would continue with a wrong record.
 
 **Cost.** In that case only, the founder reads the root shard, and the saved lines of a file that the takeover reads again.
 
-**Open.** A partial file that has arrived in part still fails the job with "was changed". Its path is recorded, so `lifeline restart`
-resumes after the transfer, as the message says.
-
 **Test.** `test_start_before_the_arrival_of_the_partial_file_can_be_repeated`.

@@ -7,8 +7,8 @@
 **Cause.** Only write permissions were removed from an existing directory.
 
 **Fix.** A new job removes all permissions of the group and of others. A resumed one keeps those of the group if others have none, which is
-what `lifeline share` leaves. A sticky directory, or one with files of other users, keeps its mode with a warning: as root, the job would
-otherwise lock everybody out of `/tmp`.
+what `lifeline share` leaves. A sticky directory, or one with files of other users, keeps its mode, and [gets private entries](sticky-directory-stays-readable.md):
+as root, the job would otherwise lock everybody out of `/tmp`.
 
 **Cost.** Whoever relied on the mode must run `lifeline share`.
 

@@ -4,6 +4,7 @@
 #include "cli/subcommands.hpp"
 #include "client/search_status.hpp"
 #include "os/system.hpp"
+#include "storage/directory_access.hpp"
 #include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
@@ -28,6 +29,7 @@ ResultDocument cancel_latest_run(const JobDirectory& directory) {
 /// Each further attempt follows the start of another run.
 ResultDocument cancel_suspended_job(const JobDirectory& directory) {
   directory.check_ownership();
+  adopt_entry_modes(directory.get_path());
   while (true) {
     try {
       return cancel_latest_run(directory);

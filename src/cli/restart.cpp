@@ -4,6 +4,7 @@
 #include "cli/subcommands.hpp"
 #include "os/console.hpp"
 #include "runtime/job_reopening.hpp"
+#include "storage/directory_access.hpp"
 #include "storage/job_directory_guard.hpp"
 #include "storage/run_liveness.hpp"
 
@@ -25,6 +26,7 @@ ExitCode restart_job(const JobOptions& job, const RestartOptions& options) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
   }
   const JobDirectory& directory = *job.location.directory;
+  adopt_entry_modes(directory.get_path());
   JobDirectoryGuard guard(directory);
   guard.bind_to_state(directory.read_unchecked_state());
   const std::vector<std::string> warnings =

@@ -41,7 +41,8 @@ ExitCode share_job(const ShareOptions& options) {
   const fs::perms required = options.group_id ? fs::perms::others_read : fs::perms::group_read;
   if ((fs::status(directory.get_description_path()).permissions() & required) == fs::perms::none) {
     throw std::runtime_error(fmt::format(
-        "the group cannot read {}, because of the umask of the job's nodes; start them with umask 022",
+        "the group cannot read {}, because of the umask of the job's nodes or because other users use "
+        "its directory; start them with umask 022, in a directory of their own",
         directory.get_description_path().string()));
   }
   if (options.group_id && ::chown(directory.get_path().c_str(), -1, *options.group_id) != 0) {

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include "client/job_status.hpp"
 #include "client/search_status.hpp"
 #include "os/console.hpp"
+#include "storage/saved_work.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -51,6 +53,15 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
   return screen + "\x1b[J\x1b[?7h";
 }
 
+/// Prints the stored incumbent, and adds the saved work to `error`.
+[[noreturn]] void report_stored_work(const JobUnreachableError& error, const JobDirectory& directory,
+                                     const StatusOptions& options) {
+  if (!options.prints_json) {
+    print_stored_progress({}, directory, false);
+  }
+  throw JobUnreachableError(fmt::format("{}; {}", error.what(), describe_saved_work(directory)));
+}
+
 ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
   JobClient client(options.is_watching ? job.get_location() : job.get_existing_location());
   StatusCollector collector(client, options.is_watching && !options.omits_estimate);
@@ -90,7 +101,17 @@ CommandAction define_status_command(CLI::App& command) {
                    "Omit the progress estimate of --watch, for which nodes run copies of some tasks");
   add_duration_option(command, "--interval-s", "Time between the updates of --watch", options->interval, 1s,
                       0.01);
-  return [job, options] { return print_status(*job, *options); };
+  return [job, options] {
+    try {
+      return print_status(*job, *options);
+    } catch (const JobUnreachableError& error) {
+      if (const std::optional<JobDirectory>& directory = job->location.directory;
+          directory && try_read_status(directory->get_run_path(1))) {
+        report_stored_work(error, *directory, *options);
+      }
+      throw;
+    }
+  };
 }
 
 }  // namespace lifeline::detail

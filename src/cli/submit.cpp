@@ -345,18 +345,46 @@ std::filesystem::path choose_job_directory(const std::vector<std::string>& words
              : get_name(format_command(words, std::filesystem::current_path()));
 }
 
-/// Refuses a command other than the one that started the job, whose nodes would all be refused, and other
-/// than that of the queued jobs, which would start their own problem. Requires the SubmissionLock.
+std::filesystem::path get_command_path(const JobDirectory& directory) {
+  return directory.get_path() / "slurm" / "command";
+}
+
+/// The job directory may have moved together with the program, or alone, so it has both forms.
+std::filesystem::path get_absolute_command_path(const JobDirectory& directory) {
+  return directory.get_path() / "slurm" / "absolute-command";
+}
+
+bool differs_from_recorded_command(const JobDirectory& directory, const std::vector<std::string>& words) {
+  const std::optional<std::string> recorded = read_shared_file(get_command_path(directory));
+  return recorded && *recorded != format_command(words, directory.get_path().parent_path()) &&
+         read_shared_file(get_absolute_command_path(directory)).value_or(*recorded) != join_for_shell(words);
+}
+
+/// Throws like run_subprocess unless `node_command` has the build and the problem of the recorded job.
+void run_job_check(std::vector<std::string> node_command) {
+  node_command.insert(node_command.begin() + 2, {"--lifeline-quiet", "--lifeline-job-check"});
+  run_subprocess(std::move(node_command));
+}
+
+/// Only the program knows which of its arguments are the problem, and it may not run on this machine.
+bool is_confirmed_as_same_job(const std::vector<std::string>& node_command) {
+  try {
+    run_job_check(node_command);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+/// Unless `is_same_job`, refuses a command other than the one that started the job, whose nodes would all be
+/// refused, and other than that of the queued jobs, which would start their own problem. Requires the
+/// SubmissionLock.
 void record_command(const JobDirectory& directory, const SlurmQueue& queue,
-                    const std::vector<std::string>& words) {
-  const std::string command = format_command(words, directory.get_path().parent_path());
-  const std::filesystem::path path = directory.get_path() / "slurm" / "command";
+                    const std::vector<std::string>& words, bool is_same_job) {
+  const std::filesystem::path path = get_command_path(directory);
   const DirectoryState state = directory.read_state();
   const std::optional<std::string> recorded = read_shared_file(path);
-  // The job directory may have moved together with the program, or alone.
-  const std::filesystem::path absolute_path = directory.get_path() / "slurm" / "absolute-command";
-  const bool is_other_command = recorded && *recorded != command &&
-                                read_shared_file(absolute_path).value_or(*recorded) != join_for_shell(words);
+  const bool is_other_command = !is_same_job && differs_from_recorded_command(directory, words);
   if (is_other_command && state.description && !state.result) {
     throw ArgumentError(fmt::format(
         "the job was submitted with another command: {}\nChoose another --job-dir, or delete {} if only node "
@@ -373,22 +401,20 @@ void record_command(const JobDirectory& directory, const SlurmQueue& queue,
         "`scancel --name {}` and wait until they have ended.",
         recorded ? "with another command: " + *recorded : "before it was deleted", queue.get_job_name()));
   }
-  replace_file(absolute_path, join_for_shell(words));
-  replace_file(path, command);
+  replace_file(get_absolute_command_path(directory), join_for_shell(words));
+  replace_file(path, format_command(words, directory.get_path().parent_path()));
 }
 
 /// Another command may have used the directory, or the program or an input file may have changed. A node
 /// compares the fingerprints and exits at once. For a new job, the program need not run on this machine.
-void check_result_fingerprints(std::vector<std::string> node_command, bool is_existing_job) {
+void check_result_fingerprints(const std::vector<std::string>& node_command, bool is_existing_job) {
   if (is_existing_job) {
     run_subprocess(node_command);
     return;
   }
-  // The nodes have just verified the solution file, which a quiet one does not read.
-  node_command.insert(node_command.begin() + 2, {"--lifeline-quiet", "--lifeline-job-check"});
   std::string cause;
   try {
-    run_subprocess(node_command);
+    run_job_check(node_command);  // The nodes have just verified the solution file, which this does not read.
     return;
   } catch (const SubprocessError& error) {
     cause = error.what();
@@ -440,8 +466,11 @@ ExitCode submit_search(SubmitOptions options) {
        .shell_command = fmt::format("umask {:03o}; exec {}", user_mask, join_for_shell(node_command)),
        .cpu_count = options.cpu_count,
        .sbatch_options = options.sbatch_options});
+  const bool is_same_job = is_existing_job && !initial_state.result &&
+                           differs_from_recorded_command(directory, options.command) &&
+                           is_confirmed_as_same_job(node_command);
   std::optional<SubmissionLock> lock(directory);
-  record_command(directory, queue, options.command);
+  record_command(directory, queue, options.command, is_same_job);
   Submitter submitter(options, directory, queue);
   lock.reset();
   print_diagnostic(fmt::format("job directory {}, Slurm job name {}", quote_for_shell(directory.get_path()),

@@ -2,12 +2,52 @@
 
 #include <fmt/format.h>
 
+#include <future>
+#include <thread>
+#include <utility>
+
 #include "os/files.hpp"
 #include "os/system.hpp"
 #include "storage/job_identity.hpp"
 #include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
+
+/// A thread that hangs in the file system cannot be joined, so it works on a copy of the follower.
+struct DirectoryFollower::BackgroundRead {
+  explicit BackgroundRead(const DirectoryFollower& original)
+      : follower(std::make_shared<DirectoryFollower>(original)) {
+    std::packaged_task read([follower = follower] { return follower->read_state(); });
+    state = read.get_future();
+    thread = std::thread(std::move(read));
+  }
+  ~BackgroundRead() { state.valid() ? thread.detach() : thread.join(); }
+  BackgroundRead(const BackgroundRead&) = delete;
+  BackgroundRead& operator=(const BackgroundRead&) = delete;
+
+  std::shared_ptr<DirectoryFollower> follower;
+  std::future<std::optional<DirectoryState>> state;  ///< Valid until its value is taken.
+  std::thread thread;
+};
+
+std::optional<DirectoryState> DirectoryFollower::read_state_within(Duration timeout) {
+  if (background_read_) {
+    timeout = {};
+  } else {
+    try {
+      background_read_ = std::make_shared<BackgroundRead>(*this);
+    } catch (const std::system_error&) {
+      return read_state();  // The process has reached its limit of threads.
+    }
+  }
+  if (background_read_->state.wait_for(timeout) != std::future_status::ready) {
+    error_ = fmt::format("a read of {} hangs", directory_.get_path().string());
+    return std::nullopt;
+  }
+  const std::shared_ptr<BackgroundRead> read = std::exchange(background_read_, nullptr);
+  *this = *read->follower;
+  return read->state.get();
+}
 
 std::optional<DirectoryState> DirectoryFollower::read_state() {
   try {

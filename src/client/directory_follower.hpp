@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "storage/job_directory.hpp"
@@ -19,6 +20,10 @@ class DirectoryFollower {
   /// makes it return nothing, since the job survives an outage of its directory.
   std::optional<DirectoryState> read_state();
 
+  /// Like read_state(), but on another thread, since a mount may hang. Returns nothing if the read takes
+  /// longer than `timeout`. The next calls then only check whether that read has ended.
+  std::optional<DirectoryState> read_state_within(Duration timeout);
+
   /// Returns nothing until the token and the job id are known, and if they are those of the arguments.
   [[nodiscard]] std::optional<TransportOptions> find_new_credentials(const std::string& token,
                                                                      JobId job_id) const;
@@ -33,6 +38,8 @@ class DirectoryFollower {
   [[nodiscard]] bool is_contact_file_stale() const;
 
  private:
+  struct BackgroundRead;
+
   DirectoryState follow_state();
   bool may_be_copy(const JobDescription& description);
 
@@ -49,6 +56,7 @@ class DirectoryFollower {
   bool is_clone_ = false;
   bool has_seen_refresh_ = false;
   bool is_unverified_copy_ = false;
+  std::shared_ptr<BackgroundRead> background_read_;  ///< Null unless a read has exceeded its timeout.
 };
 
 }  // namespace lifeline::detail

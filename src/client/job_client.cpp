@@ -347,8 +347,19 @@ void JobClient::wait_for_result_file() {
 }
 
 const JobEnd& JobClient::wait_for_end(Duration timeout) {
+  const auto poll_end = [&] {
+    try {
+      return follow_job(subscription_check_interval, timeout);
+    } catch (const RunStartingError&) {
+      // A load or `make_search` may take any time, and its founder refreshes the contact file meanwhile.
+      if (directory_follower_->is_contact_file_stale()) {
+        throw;
+      }
+      return false;
+    }
+  };
   do {
-    while (!follow_job(subscription_check_interval, timeout)) {
+    while (!poll_end()) {
     }
     // Callers may read result.json next, and a starting node may be about to resume a suspended job.
     wait_for_result_file();

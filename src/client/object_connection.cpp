@@ -13,6 +13,9 @@ constexpr Duration directory_interval = std::chrono::milliseconds(50);
 /// The members of a superseded run may answer a client, and yet hold its calls.
 constexpr Duration stalled_call_interval = std::chrono::seconds(1);
 
+/// A read of the job directory delays the replies and the timeouts by at most this time.
+constexpr Duration directory_read_timeout = std::chrono::seconds(1);
+
 /// R204: the members release the replies that they hold only after the result is stored.
 constexpr Duration last_reply_timeout = std::chrono::seconds(2);
 
@@ -27,7 +30,7 @@ ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool 
   if (location_.token) {
     connect_to_job(*location_.token, location_.fingerprints.job_id);
   }
-  read_directory();
+  read_directory(std::max(timeout, directory_read_timeout));
 }
 
 void ObjectConnection::connect_to_job(const std::string& token, JobId job_id) {
@@ -93,11 +96,11 @@ void ObjectConnection::send(const Address& address, Bytes message, Lane lane) {
   }
 }
 
-void ObjectConnection::read_directory() {
+void ObjectConnection::read_directory(Duration timeout) {
   if (!directory_follower_) {
     return;
   }
-  const std::optional<DirectoryState> read_state = directory_follower_->read_state();
+  const std::optional<DirectoryState> read_state = directory_follower_->read_state_within(timeout);
   if (!read_state) {
     last_failure_ = directory_follower_->get_error();
     return;
@@ -141,7 +144,7 @@ void ObjectConnection::poll_directory(Time now) {
     directory_time_ = now;
     session_.add_contacts(location_.seeds);  // The addresses of other members may have displaced them.
     try {
-      read_directory();
+      read_directory(directory_read_timeout);
     } catch (const std::runtime_error& error) {
       fail_calls(error.what());
     }
@@ -152,7 +155,9 @@ void ObjectConnection::poll_directory(Time now) {
 void ObjectConnection::add_listed_contacts() {
   session_.add_contacts(location_.seeds);
   try {
-    if (const auto state = directory_follower_ ? directory_follower_->read_state() : std::nullopt;
+    if (const auto state = directory_follower_
+                               ? directory_follower_->read_state_within(directory_read_timeout)
+                               : std::nullopt;
         state && state->contacts) {
       session_.add_contacts(state->contacts->addresses);
     }

@@ -38,7 +38,7 @@ class ObjectConnection final : private Environment {
   void on_message(const Address& source, BytesView message);
   void on_failure(const Address& address, std::string_view cause);
   void on_authentication_failure(const Address& address, const std::string& cause);
-  void read_directory();
+  void read_directory(Duration timeout);
   void poll_directory(Time now);
   void add_listed_contacts();
   void check_silence(Time now);

@@ -39,6 +39,9 @@ using namespace std::chrono_literals;
 
 /// From the end of the job to the kill of the nodes that have not exited.
 constexpr Duration exit_timeout = 2s;
+/// The nodes get the time limit for the joiners that outlive the launcher. The launcher's own must expire
+/// first.
+constexpr Duration node_time_limit_delay = 1s;
 constexpr Duration role_query_timeout = 5s;
 constexpr Duration result_poll_interval = 250ms;
 constexpr Duration readiness_poll_interval = 2ms;
@@ -115,8 +118,9 @@ class Launcher {
       }
       update_storage_node();
       update_end_monitor();
-      const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
-                                                        (settings_.machine && !has_node_error_));
+      const bool awaits_nodes =
+          is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
+                                  (settings_.machine && !has_node_error_ && !has_suspended_stayer_));
       if ((children_.get_children().empty() && !awaits_nodes) || is_kill_due()) {
         return std::move(outcome_);
       }
@@ -217,11 +221,13 @@ class Launcher {
     }
     if (!exits.empty()) {
       has_node_error_ = false;
+      has_suspended_stayer_ = false;
     }
     for (const auto& [child, wait_status] : exits) {
       const bool has_exited = WIFEXITED(wait_status);
       const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
       has_suspended_node_ |= has_exited && exit_code == ExitCode::suspended;
+      has_suspended_stayer_ |= has_exited && exit_code == ExitCode::suspended && !child.is_leaving;
       if (has_exited ? exit_code == ExitCode::success || exit_code == ExitCode::suspended : child.is_killed) {
         outcome_.have_nodes_succeeded |= has_exited;
         continue;
@@ -348,6 +354,10 @@ class Launcher {
     arguments.push_back(fmt::format("--initial-node-count={}", settings_.node_count));
     if (!settings_.node.solution_path.empty()) {
       arguments.push_back("--requested-solution-path=" + settings_.node.solution_path);
+    }
+    if (const Time deadline = get_time_limit(); deadline != never) {
+      const Duration node_deadline = deadline + node_time_limit_delay - Time{};
+      arguments.push_back(fmt::format("--launcher-deadline-ns={}", node_deadline.count()));
     }
     if (directory_.is_temporary()) {
       arguments.emplace_back("--temporary-job-dir");
@@ -504,6 +514,9 @@ class Launcher {
   bool has_node_error_ = false;
   bool has_read_error_ = false;
   bool has_suspended_node_ = false;
+  /// One of the latest exits had code 75 without a notice, so the job is suspended or has been unreachable
+  /// for the join timeout.
+  bool has_suspended_stayer_ = false;
   bool has_forwarded_interrupt_ = false;
   bool has_forwarded_leave_ = false;
   std::promise<std::optional<JobEnd>> remote_end_promise_;

@@ -99,10 +99,10 @@ void restore_process_state() {
   restore_signal_actions();
 }
 
-/// The limit of another node may have expired first. A member with seeds lacks the stored progress.
+/// The limit may be that of another node. A member with seeds lacks the stored progress.
 void print_progress_at_time_limit(const NodeContext& context) {
   const NodeSettings& settings = context.get_settings();
-  if (get_time_limit() == never || settings.is_quiet || !settings.has_shared_directory()) {
+  if (settings.is_quiet || !settings.has_shared_directory()) {
     return;
   }
   const JobDirectory& directory = context.get_directory();

@@ -185,6 +185,9 @@ class ProgramCommands {
 
   /// Requires install_signal_handlers().
   void start_time_limit() const {
+    if (launcher_deadline_ != never) {
+      set_time_limit(launcher_deadline_);
+    }
     if (time_limit_ == 0s) {
       return;
     }
@@ -278,6 +281,9 @@ class ProgramCommands {
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
     add_text_option(command, "--deadline-file", "FILE", "", deadline_path_)->group("");
+    add_parsed_option(command, "--launcher-deadline-ns", "N", "", [this](const std::string& text) {
+      launcher_deadline_ = Time{} + Duration(parse_number<std::int64_t>(text, 0, INT64_MAX));
+    })->group("");
     add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
     add_integer_option(command, "--initial-node-count", "", node_.job.initial_node_count, 1, UINT32_MAX)
         ->group("");
@@ -456,9 +462,10 @@ class ProgramCommands {
   ArgumentValues problem_values_;
   std::string instances_path_;
   bool uses_default_problem_ = false;
-  bool is_cancellable_ = false;  ///< A signal makes the sequential search report what it has.
-  std::string deadline_path_;    ///< From `lifeline submit`. See deadline_file.hpp.
-  Duration time_limit_{};        ///< 0 for none.
+  bool is_cancellable_ = false;     ///< A signal makes the sequential search report what it has.
+  std::string deadline_path_;       ///< From `lifeline submit`. See deadline_file.hpp.
+  Time launcher_deadline_ = never;  ///< The time limit of the `run` that has started this node.
+  Duration time_limit_{};           ///< 0 for none.
   NodeSettings node_;
   LauncherSettings launcher_;
   CheckSettings check_;

@@ -96,7 +96,11 @@ class ResultServer {
 }  // namespace
 
 ResultRelay::ResultRelay(const LauncherSettings& settings, Fingerprints fingerprints)
-    : settings_(settings), machine_(settings.machine.value()), fingerprints_(std::move(fingerprints)) {
+    : settings_(settings),
+      machine_(settings.machine.value()),
+      fingerprints_(std::move(fingerprints)),
+      join_deadline_(get_monotonic_time() + std::max(get_start_delay(settings), Duration{}) +
+                     settings.node.join_timeout) {
   if (machine_.machine_index > 0) {
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
       try {
@@ -154,10 +158,10 @@ void ResultRelay::serve_result(const ResultDocument& result) {
   const auto has_signal = [] { return is_leave_requested() || get_interrupt_count() > 0; };
   const Time deadline =
       get_monotonic_time() + std::max(get_start_delay(settings_), Duration{}) + serving_timeout;
-  const auto may_wait = [&] { return !has_signal() && get_monotonic_time() < deadline; };
+  const auto may_wait = [&](Time limit) { return !has_signal() && get_monotonic_time() < limit; };
   try {
     ResultServer server(settings_, result);
-    while (server.awaits_children() && may_wait()) {
+    while (server.awaits_children() && may_wait(std::max(deadline, join_deadline_))) {
       server.run_for(confirmation_interval);
     }
     for (server.start_closing(); !server.is_closed() && !has_signal();) {
@@ -165,7 +169,7 @@ void ResultRelay::serve_result(const ResultDocument& result) {
     }
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): another process has taken the port.
   }
-  while (needs_parent() && may_wait()) {
+  while (needs_parent() && may_wait(deadline)) {
     std::this_thread::sleep_for(confirmation_interval);
   }
 }

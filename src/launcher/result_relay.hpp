@@ -21,7 +21,8 @@ class ResultRelay {
   std::optional<ResultDocument> take_result();
 
   /// Serves `result` until the children have it and the parent knows that this machine has. Returns after 5 s
-  /// of the schedule's time if a launcher does not answer, and at once after a signal.
+  /// of the schedule's time if a launcher does not answer, and at once after a signal. A child may start
+  /// late, so it is also awaited until the join timeout after the start of the schedule.
   void serve_result(const ResultDocument& result);
 
  private:
@@ -31,6 +32,7 @@ class ResultRelay {
   const LauncherSettings& settings_;
   const MachineShare& machine_;
   Fingerprints fingerprints_;
+  Time join_deadline_;
   std::mutex mutex_;
   std::condition_variable_any result_signal_;
   std::optional<ResultDocument> received_result_;

@@ -20,6 +20,7 @@ lifeline_add_layer(os
     memory.cpp
     parallel_loop.cpp
     platform.cpp
+    private_entries.cpp
     process_setup.cpp
     program_fingerprint.cpp
     reclaim_delay.cpp

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "os/directory_guard.hpp"
+#include "os/private_entries.hpp"
 #include "wire/forked_descriptors.hpp"
 
 namespace lifeline::detail {
@@ -101,7 +102,9 @@ int open_without_delegation(const fs::path& path, int flags, mode_t mode) {
 /// The second check covers a directory that is emptied and reused just after the first.
 int open_for_writing(const fs::path& path, int flags, mode_t mode) {
   const GuardedPaths paths{path};
-  const int number = paths.check_access() ? open_without_delegation(paths.get_path(), flags, mode) : -1;
+  const int number = paths.check_access()
+                         ? open_without_delegation(paths.get_path(), flags, restrict_entry_mode(path, mode))
+                         : -1;
   if (number >= 0 && !paths.check_access()) {
     const int error_number = errno;
     ::close(number);
@@ -177,7 +180,7 @@ class LinuxFileSystem final : public FileSystem {
 
   int create_directory(const fs::path& path, mode_t mode) override {
     const GuardedPaths paths{path};
-    return paths.check_access() ? ::mkdir(paths.get_path(), mode) : -1;
+    return paths.check_access() ? ::mkdir(paths.get_path(), restrict_entry_mode(path, mode)) : -1;
   }
 
   int link_file(const fs::path& source, const fs::path& target) override {

@@ -87,6 +87,16 @@ std::vector<std::string> reopen_job(const JobDirectory& directory, const Restart
     directory.restrict_to_run(0).delete_result();  // `lifeline cancel` has preceded the first run.
     return {};
   }
+  // The launcher of a machine that joins by seeds records the job, but no run of it.
+  if (state.run_number == 0 && options.accepts_build && state.description &&
+      !state.description->first_log_index_run_number && state.description->snapshots.empty()) {
+    check_job_can_reopen(directory, state);
+    JobDescription description = *state.description;
+    description.fingerprints.program.clear();
+    directory.restrict_to_run(0).write_description(description);
+    directory.restrict_to_run(0).delete_result();
+    return {};
+  }
   if (state.run_number == 0 && !(options.starts_from_root && state.description)) {
     throw std::runtime_error(fmt::format("no job has started in {}", directory.get_path().string()));
   }

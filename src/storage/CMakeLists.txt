@@ -14,6 +14,7 @@ lifeline_add_layer(storage
     job_stamp.cpp
     json_members.cpp
     key_version_choice.cpp
+    link_or_copy.cpp
     log_file.cpp
     log_index.cpp
     log_reader.cpp

@@ -13,12 +13,14 @@
 #include "os/console.hpp"
 #include "os/exit_code.hpp"
 #include "os/files.hpp"
+#include "os/private_entries.hpp"
 #include "storage/job_description.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr mode_t shared_write_mode = S_IWGRP | S_IWOTH;
+constexpr mode_t non_owner_mode = S_IRWXG | S_IRWXO;
 constexpr uid_t root_user_id = 0;
 
 bool can_others_replace_files(const struct stat& status) {
@@ -114,10 +116,37 @@ bool is_user_file(const std::filesystem::path& path) {
   return false;
 }
 
+/// The mode of job.json tells later processes what the founder has decided in restrict_access.
+void adopt_entry_modes(const std::filesystem::path& path, const struct stat& status) {
+  if ((status.st_mode & non_owner_mode) == 0) {
+    return;
+  }
+  const std::optional<struct stat> description = try_read_status(path / "job.json");
+  if (description ? (description->st_mode & non_owner_mode) == 0 : has_several_users(path, status)) {
+    make_new_entries_private(path);
+  }
+}
+
+void make_entries_private(const std::filesystem::path& path) {
+  make_new_entries_private(path);
+  for (const std::string& name : list_directory(path)) {
+    if (struct stat entry{}; (is_reserved_name(name) || name == "slurm") &&
+                             ::lstat((path / name).c_str(), &entry) == 0 && entry.st_uid == ::geteuid() &&
+                             !S_ISLNK(entry.st_mode)) {
+      ::chmod((path / name).c_str(), entry.st_mode & S_IRWXU);
+    }
+  }
+}
+
 }  // namespace
+
+void adopt_entry_modes(const std::filesystem::path& path) {
+  adopt_entry_modes(path, read_required_status(path));
+}
 
 void check_directory_owner(const std::filesystem::path& path) {
   const struct stat status = read_required_status(path);
+  adopt_entry_modes(path, status);
   const bool is_safe_root_directory = status.st_uid == root_user_id && !can_others_replace_files(status);
   if (::geteuid() == root_user_id || status.st_uid == ::geteuid() || is_safe_root_directory ||
       ::access(path.c_str(), W_OK) != 0 || status.st_uid == find_own_user_id(path)) {
@@ -132,11 +161,9 @@ void check_directory_owner(const std::filesystem::path& path) {
 void restrict_access(const std::filesystem::path& path, bool is_new_job) {
   const struct stat status = read_required_status(path);
   const bool may_be_shared = !is_new_job && (status.st_mode & S_IRWXO) == 0;
-  mode_t removed_mode = status.st_mode & (may_be_shared ? S_IWGRP : S_IRWXG | S_IRWXO);
+  mode_t removed_mode = status.st_mode & (may_be_shared ? S_IWGRP : non_owner_mode);
   if ((removed_mode & ~shared_write_mode) != 0 && has_several_users(path, status)) {
-    print_diagnostic(fmt::format(
-        "warning: other users use {}, so they can read the job; give a directory of its own as --job-dir",
-        path.string()));
+    make_entries_private(path);
     removed_mode = can_others_replace_files(status) ? removed_mode & shared_write_mode : 0;
   }
   // A mount that ignores modes also decides alone who has access.

@@ -1,4 +1,5 @@
 #include "storage/job_directory.hpp"
+#include "storage/link_or_copy.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -787,7 +788,7 @@ void JobDirectory::delete_result() const {
 }
 
 void JobDirectory::keep_damaged_result(std::uint32_t run_number) const {
-  replace_with_link(get_run_path(run_number) / "damaged-result.json", get_result_path());
+  replace_with_link_or_copy(get_run_path(run_number) / "damaged-result.json", get_result_path());
 }
 
 std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const DirectoryState& state) {

@@ -33,6 +33,7 @@
 #include "os/file_system.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
+#include "storage/link_or_copy.hpp"
 #include "storage/record_file.hpp"
 #include "storage/section_reader.hpp"
 
@@ -72,7 +73,7 @@ void link_base_files(const fs::path& snapshot_path, const SnapshotManifest& mani
     if (FileDescriptor(source, O_RDONLY).read_size() < extent.offset + extent.size) {
       throw std::runtime_error(fmt::format("{} is truncated", source.string()));
     }
-    link_unless_present(source, get_extent_path(snapshot_path, manifest.id, extent));
+    link_or_copy_unless_present(source, get_extent_path(snapshot_path, manifest.id, extent));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/link_or_copy.hpp"
 #include "storage/solution_takeover.hpp"
 
 namespace lifeline::detail {
@@ -51,23 +52,6 @@ void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
       size < min_size || size > max_size) {
     throw_changed_solutions(path, fmt::format("{} bytes", min_size), std::to_string(size));
   }
-}
-
-/// Returns false if `source` is absent. The founder could link between the directories, but this node may
-/// have them on separate mounts.
-bool replace_with_link_or_copy(const std::filesystem::path& path, const std::filesystem::path& source) {
-  try {
-    return replace_with_link(path, source);
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::cross_device_link) {
-      throw;
-    }
-  }
-  const TemporaryFile copy(path);
-  std::filesystem::copy_file(source, copy.get_path());
-  sync_path(copy.get_path());
-  copy.rename_to(path);
-  return true;
 }
 
 SolutionParts locate_parts(JobDefinition job, const std::filesystem::path& job_directory) {

@@ -1,5 +1,6 @@
 #include "storage/solution_location.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/console.hpp"
+#include "os/private_entries.hpp"
 #include "os/quantities.hpp"
 #include "os/signals.hpp"
 #include "storage/directory_access.hpp"
@@ -99,7 +101,7 @@ class EarlierRuns {
 };
 
 /// Returns false if a file in the job directory cannot be linked to the solution file.
-bool create_part_directory(const SolutionLocation& location) {
+bool create_part_directory(const JobDirectory& directory, const SolutionLocation& location) {
   const fs::path part_directory = get_part_directory(location.job_directory);
   try {
     const TemporaryFile source(part_directory);
@@ -109,7 +111,8 @@ bool create_part_directory(const SolutionLocation& location) {
     if (!has_shared_file(part_directory)) {
       // Its files then inherit the group, the default ACL and the striping of the output directory.
       remove_files(target.get_path());
-      create_directory_exclusively(target.get_path());
+      create_directory_exclusively(
+          target.get_path(), restrict_entry_mode(directory.get_path() / part_directory.filename(), 0755));
       rename_file(target.get_path(), part_directory);
     }
     return true;
@@ -206,7 +209,7 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                      previous.location.job_directory == location.job_directory &&
                                      previous.job_directory_inode == record.job_directory_inode;
   location.is_in_job_directory = !owns_file_beside_path && !directory.is_temporary() &&
-                                 !expects_seed_members && create_part_directory(location);
+                                 !expects_seed_members && create_part_directory(directory, location);
   if (owns_file_beside_path || (location.is_in_job_directory && previous.location.is_in_job_directory)) {
     location.first_owned_run_number = std::min(previous.location.first_owned_run_number, run_number);
   }
@@ -216,23 +219,28 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
 void check_solution_transfer(const JobDirectory& directory, const JobDescription& description,
                              const SolutionRecord& record, SnapshotName snapshot, std::uint32_t run_number) {
   const std::optional<SolutionRecord>& previous = description.solutions;
-  if (previous && previous->location.job_directory == record.location.job_directory) {
+  if (previous && previous->location.job_directory == record.location.job_directory &&
+      previous->job_directory_inode == record.job_directory_inode) {
     return;
   }
   const EarlierRuns runs(directory, description, run_number - 1);
   const std::vector<SolutionParts> locations = runs.locate_parts(record.location.path).list_locations();
   const SolutionParts& parts =
       previous && previous->location.is_in_job_directory ? locations.back() : locations.front();
-  for (std::uint32_t run = snapshot.run_number; run < run_number; ++run) {
-    if (has_shared_file(parts.get_part_path(run))) {
-      return;  // The path is right, and the takeover checks the contents.
-    }
-  }
   WrittenSolutions saved;
   try {
     saved = read_saved_solutions(directory, snapshot);
   } catch (const DecodeError&) {
     return;  // The run marks the damaged shard, and the next founder chooses another snapshot.
+  }
+  fs::path incomplete_path;
+  for (std::uint32_t run = snapshot.run_number; run < run_number && !saved.ranges.empty(); ++run) {
+    if (const fs::path path = parts.get_part_path(run); has_shared_file(path)) {
+      if (FileDescriptor(path, O_RDONLY).read_size() >= saved.ranges.back().get_end()) {
+        return;  // The path is right, and the takeover checks the contents.
+      }
+      incomplete_path = path;
+    }
   }
   if (may_have_saved_lines(parts, saved)) {
     return;
@@ -242,12 +250,17 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
       previous && !previous->location.is_in_job_directory
           ? runs.locate_parts(relocate_path(directory, previous->location)).get_part_path(saved.run_number)
           : part_path;
+  const std::string cause =
+      !incomplete_path.empty()
+          ? fmt::format("{} is truncated", incomplete_path.string())
+          : fmt::format("{} is missing{}", relocated_path.string(),
+                        relocated_path == part_path ? "" : ", and so is " + part_path.string());
   throw UnreadableJobError(fmt::format(
-      "the job directory may be an incomplete copy, and nothing was deleted: {} is missing{}. Complete the "
+      "the job directory may be an incomplete copy, and nothing was deleted: {}. Complete the "
       "copy or restore the file, and start the job again. If the file is in another directory, give the "
       "problem's arguments with that --solutions. To discard the saved work, run `lifeline restart "
       "--from-root`",
-      relocated_path.string(), relocated_path == part_path ? "" : ", and so is " + part_path.string()));
+      cause));
 }
 
 bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 from state_search import StateSearch
 
 
@@ -73,3 +73,27 @@ def test_running_job_inherits_no_damaged_file(cluster, is_deleted):
     wait_until(lambda: state.list_snapshots()[-1] not in damaged_paths, "the retry of the snapshot")
     cluster.kill_nodes(cluster.nodes)
     assert state.list_snapshots()[-1].name.replace("-", " ") in resume_job(cluster, state)
+
+
+def test_snapshots_need_no_hard_link_between_directories(cluster):
+    (cluster.directory / "local-links").touch()
+    cluster.program = "lifeline-table-search"
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libfile-faults.so'}"]
+    cluster.command_prefix += [f"FILE_FAULT_DIRECTORY={cluster.directory}"]
+    key_count = 2000
+    arguments = ["--key-count", key_count, "--value-size", 4000, "--sleep-us", 10_000, "--control", "release"]
+    node = cluster.start_node(*arguments, worker_count=1)
+    cluster.wait_for_status(lambda status: status["nodes"][0]["object_count"] >= key_count, "the table")
+
+    def has_base_files():
+        cluster.take_snapshot()
+        assert not node.read_events("snapshot_failed")
+        paths = list(cluster.job_directory.glob("run-1/snapshot-*/base-*"))
+        return len({path.parent for path in paths}) >= 2
+
+    wait_until(has_base_files, "two snapshots that reuse earlier files")
+    cluster.kill_nodes([node])
+    (cluster.directory / "release").touch()
+    successor = cluster.start_node()
+    assert cluster.wait_for_result()["result"] == 3 * key_count
+    assert "from snapshot" in successor.read_stderr() and not successor.read_events("snapshot_damaged")

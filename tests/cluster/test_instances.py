@@ -1,12 +1,14 @@
 """`--instances FILE` solves one problem for each line, and stores each result once, soon after its end."""
 
 import json
+import os
 import shlex
 import signal
+import subprocess
 
 import pytest
 
-from processes import wait_until
+from processes import REPOSITORY_DIRECTORY, wait_until
 from solver_instances import make_partition_spin_glass
 
 PROGRAM = "instance-search"
@@ -331,6 +333,9 @@ def test_unsupported_search_is_refused_by_name(cluster, command, program, lines,
         (b"1 --nodes 2\n", "line 1: The following arguments were not expected"),
         (b"1 --help\n", "line 1: "),
         (b"1 --gate 'a b\n", "line 1: the closing ' is missing"),
+        (b"1 --gate $'a\\'\n", "line 1: the closing ' is missing"),
+        (b"1 --gate $'a\\0'\n", "line 1: an escape in $'...' must be like"),
+        (b"1 --gate $'a\\q'\n", "line 1: an escape in $'...' must be like"),
         (b"1 \\\n--offset 2\n", "line 1: it ends with a backslash"),
         ("1\n".encode("utf-16"), "line 1: the file is encoded in UTF-16 or UTF-32; save it as UTF-8"),
         (b"# Nothing\n", "the file has none"),
@@ -350,6 +355,7 @@ def test_bad_line_is_refused_before_the_job_starts(cluster, contents, expected_t
     [
         b"\xef\xbb\xbf1\r\n2 --offset -3\r\n\r\n",
         b"1\r2 --offset=-3",
+        b"$'\\61'\n$'\\x32' --$'offset=\\0553'\n",
         b"# depth\n\t1  # The first\n\n  \n'2' \"--off\"set \\-3 \n",
     ],
 )
@@ -358,3 +364,20 @@ def test_line_endings_comments_and_quotes(cluster, contents):
     path.write_bytes(contents)
     lines = run_sequentially(cluster, path, "--offset", 4)
     assert lines == [make_expected_line(0, 1, 4), make_expected_line(1, 2, -3)]
+
+
+@pytest.mark.parametrize("locale", ["C", "C.UTF-8"])
+def test_documented_instance_loop_accepts_any_file_name(cluster, locale):
+    lines = (REPOSITORY_DIRECTORY / "docs/instances.md").read_text().splitlines()
+    loop = next(line for line in lines if line.endswith("> instances.txt"))
+    (cluster.directory / "samples").mkdir()
+    all_ascii_name = bytes(range(1, 128)).replace(b"/", b"")
+    names = [b"plain $'name'", "\u00e5ngstr\u00f6m".encode(), all_ascii_name, b"\xf6"]
+    for name in names:
+        (cluster.directory / "samples" / os.fsdecode(name + b".txt")).write_text("2 1\n1 2 1\n")
+    environment = os.environ | {"LC_ALL": locale}
+    subprocess.run(["bash", "-c", loop], cwd=cluster.directory, env=environment, check=True)
+    process = cluster.run_process("lifeline-ising", "sequential", "--json", "--instances", "instances.txt")
+    process.assert_exit_code(0)
+    lines = json.loads(process.read_stdout())["result"]["instances"]
+    assert [line["result"]["optimum"] for line in lines] == [-1] * len(names)

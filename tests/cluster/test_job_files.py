@@ -502,12 +502,27 @@ def test_seed_node_makes_its_directory_private(cluster):
     cluster.kill_processes()
 
 
-def test_directory_of_all_users_keeps_its_mode(cluster):
-    cluster.job_directory.mkdir()
-    cluster.job_directory.chmod(0o1777)
-    process = cluster.run_process(PROGRAM, "node", "--job-dir", cluster.job_directory, 3)
-    process.assert_exit_code(0)
-    assert read_mode(cluster.job_directory) == 0o1777 and "they can read the job" in process.read_stderr()
+@pytest.mark.parametrize("is_saved_earlier", [False, True])
+def test_directory_of_all_users_keeps_its_mode_and_gets_private_entries(cluster, is_saved_earlier):
+    job = make_saved_job(cluster, GatedJob) if is_saved_earlier else GatedJob(cluster)
+    job.directory.mkdir(exist_ok=True)
+    job.directory.chmod(0o1777)
+    (user_path := job.directory / "notes.txt").touch()
+    user_path.chmod(0o644)
+
+    def assert_private_entries():
+        assert [path for path in job.directory.iterdir() if read_mode(path) & 0o077] == [user_path]
+
+    node = job.start_node()
+    node.wait_for_event("first_task")
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    for command in ("cancel", "restart"):
+        cluster.run_process("lifeline", command, "--job-dir", job.directory).assert_exit_code(0)
+        assert_private_entries()
+    job.assert_finishes()
+    assert_private_entries()
+    assert read_mode(job.directory) == 0o1777
 
 
 @pytest.mark.parametrize("command", [[PROGRAM, "node", 3], ["lifeline", "status"]])

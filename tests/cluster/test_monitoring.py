@@ -184,3 +184,17 @@ def test_report_of_a_directory_without_a_job_fails(cluster):
     process = cluster.run_process(BIN_DIRECTORY / "lifeline", "report", "--job-dir", cluster.directory)
     process.assert_exit_code(1)
     assert "no job has started" in process.read_stderr()
+
+
+def test_status_names_the_saved_work_after_a_kill_of_all_nodes(cluster, reserved_address):
+    cluster.program = "lifeline-slow-bound-search"
+    options = ["--default-problem", "--checkpoint-interval-ms", 50, "--listen", reserved_address]
+    node = cluster.start_node(*options, worker_count=1)
+    progress_path = cluster.job_directory / "progress.json"
+    wait_until(lambda: progress_path.exists() and "incumbent" in progress_path.read_text(), "an incumbent")
+    cluster.take_snapshot()
+    cluster.kill_nodes([node])
+    status = cluster.run_tool("status", "--timeout-s", 1)
+    status.assert_exit_code(1)
+    assert re.search(r"no member .* snapshot 1 of run 1, .* holds \d+ completed tasks", status.read_stderr())
+    assert "witness: " in status.read_stdout()

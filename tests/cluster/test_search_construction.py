@@ -29,6 +29,15 @@ def start_blocked_node(cluster, *arguments, worker_count=1):
     return node
 
 
+def test_wait_outlasts_its_timeout_while_the_founder_is_in_make_search(cluster):
+    start_blocked_node(cluster)
+    wait_until((cluster.job_directory / "run-1/contacts.json").exists, "the founder's heartbeat")
+    waiter = cluster.start_process("lifeline", "wait", "--job-dir", cluster.job_directory, "--timeout-s", 5)
+    time.sleep(7)
+    (cluster.directory / "block").unlink()
+    waiter.assert_exit_code(0)
+
+
 def test_accumulator_that_depends_on_make_search_is_exact(cluster):
     start_idle_founder(cluster)
     cluster.start_node(worker_count=1)

@@ -43,6 +43,27 @@ def test_limit_outlives_the_node_that_has_it(cluster):
     cluster.start_node(*options, worker_count=64).assert_exit_code(0)
 
 
+def test_limit_outlives_the_launcher_that_has_it(cluster):
+    """The joiner has no workers, so only the limit can end it."""
+    cluster.program = PROGRAM
+    launcher = cluster.start_launcher("--workers", 1, *FREQUENT_CHECKPOINTS, "--time-limit-s", 15)
+    wait_until((cluster.job_directory / "progress.json").exists, "an incumbent")
+    joiner = cluster.start_node("--json", worker_count=0)
+    joiner.wait_for_event("joined")
+    launcher.send_signal(signal.SIGTERM)
+    assert_incumbent_is_printed(joiner)
+
+
+def test_node_with_the_directory_prints_the_incumbent_at_the_limit_of_a_seed_member(cluster):
+    cluster.program = PROGRAM
+    founder = cluster.start_node("--default-problem", "--json", *FREQUENT_CHECKPOINTS, worker_count=0)
+    founder.wait_for_event("joined")
+    options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+    member = cluster.start_node(*options, "--job-dir", "private", "--time-limit-s", 8, worker_count=1)
+    assert_incumbent_is_printed(founder)
+    member.assert_exit_code(75)
+
+
 def start_submitter(cluster, slurm, time_limit_s):
     """Return it once the allocation is full."""
     program = [BIN_DIRECTORY / PROGRAM, *FREQUENT_CHECKPOINTS, "--time-limit-s", time_limit_s]
@@ -71,6 +92,18 @@ def test_submission_ends_at_its_limit_and_can_be_repeated(cluster, slurm):
         state = slurm.read_state()
         assert (state["active_count"], len(state["jobs"])) == (0, 2 * run_count)
         assert count_runs(cluster) == run_count
+
+
+def test_submission_resumes_with_another_time_limit(cluster, slurm):
+    submitter = start_submitter(cluster, slurm, 3600)
+    node = start_slurm_job(cluster, slurm)
+    cluster.wait_for_status(lambda status: status["task_count"], "a task")
+    submitter.send_signal(signal.SIGKILL)
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    slurm.end_jobs(2, "FAILED")
+    start_submitter(cluster, slurm, 7200)
+    assert "--time-limit-s 7200" in slurm.read_state()["sbatch_command"]
 
 
 def test_submission_ends_although_no_node_reaches_the_limit(cluster, slurm):

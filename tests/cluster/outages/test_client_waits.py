@@ -1,5 +1,6 @@
 """A client waits while the job could not keep its update."""
 
+import os
 import signal
 import time
 
@@ -83,3 +84,29 @@ def test_pause_of_a_client_does_not_make_the_job_unreachable(cluster, search, st
         client.process.send_signal(signal.SIGCONT)
     assert [client.read_reply().get("error") for client in clients] == [None] * len(clients)
     cluster.kill_processes()
+
+
+def test_monitor_replies_and_times_out_while_its_job_directory_hangs(cluster, search, start_client):
+    """The monitor's path to the directory is a symbolic link, and the hanging mount is a set of FIFOs."""
+    nodes = search.start_job(1)
+    start_client().run_operation("create", "x", value=7)
+    mount_path, hanging_path = cluster.directory / "mount", cluster.directory / "hanging"
+    mount_path.symlink_to(cluster.job_directory)
+    monitor = start_client("--job-dir", mount_path, "--monitor", "--timeout-s", 15)
+    assert monitor.run_operation("read", "x") == 7
+    hanging_path.mkdir()
+    for path in cluster.job_directory.glob("*.json"):
+        os.mkfifo(hanging_path / path.name)
+    (cluster.directory / "link").symlink_to(hanging_path)
+    (cluster.directory / "link").replace(mount_path)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    monitor.send_request("read", "x")
+    time.sleep(0.3)
+    cluster.signal_nodes(nodes, signal.SIGCONT)
+    assert monitor.read_reply().get("value") == 7
+    cluster.kill_nodes(nodes)
+    monitor.send_request("read", "x")
+    assert monitor.read_reply().get("error") == "unreachable"
+    monitor.process.stdin.close()
+    wait_until(lambda: monitor.process.poll() is not None, "the exit of the monitor")
+    monitor.process.stdin = None

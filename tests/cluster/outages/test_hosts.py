@@ -5,12 +5,12 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
-from known_issues.known_issue import HAS_TRIGGER, assert_exit_promise, mark_known_issue
 
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 from trees import SMALL_TREE, T1
 
 HOSTS = [f"127.0.0.{index}" for index in range(2, 15)]
@@ -148,16 +148,6 @@ def test_launcher_without_nodes_prints_a_result_that_it_cannot_store(cluster, st
     assert json.loads(launcher.read_stdout())["result"] == SMALL_TREE.get_result()
 
 
-@mark_known_issue("the other launchers serve the result for only 5 s", True)
-def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
-    arguments = [time.time(), "--nodes", 1, "--join-timeout-s", 2, *SMALL_TREE.get_arguments()]
-    first_launcher = start_launcher("a", 2, 0, *arguments)
-    if HAS_TRIGGER:
-        assert_result([first_launcher], SMALL_TREE.get_result())
-    late_launcher = start_launcher("a", 2, 1, *arguments)
-    assert_exit_promise(late_launcher, "no member of the job answers")
-
-
 def test_killed_job_resumes_with_the_updates_of_its_clients(cluster, start_launcher, start_client):
     """The schedule ends the first machine's only node with workers."""
     cluster.program, cluster.job_directory = "object-host", cluster.directory / "a0"
@@ -237,3 +227,58 @@ def test_first_launcher_prints_the_incumbent_at_the_time_limit(cluster, start_la
     status = json.loads(launchers[0].read_stdout())
     assert (status["state"], status["cause"]) == ("suspended", "--time-limit-s has expired")
     assert status["proven_bound"] <= status["incumbent"]["value"]
+
+
+def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
+    arguments = [time.time(), "--nodes", 1, "--join-timeout-s", 300, *SMALL_TREE.get_arguments()]
+    first_launcher = start_launcher("a", 2, 0, *arguments)
+    wait_until(first_launcher.read_stdout, "the result")
+    time.sleep(6)  # Longer than a launcher waits after a long job.
+    assert_result([start_launcher("a", 2, 1, *arguments), first_launcher], SMALL_TREE.get_result())
+
+
+def test_launcher_exits_after_the_join_timeout_if_a_machine_never_starts(start_launcher):
+    arguments = [time.time(), "--nodes", 1, "--join-timeout-s", 8, *SMALL_TREE.get_arguments()]
+    assert_result([start_launcher("a", 2, 0, *arguments)], SMALL_TREE.get_result())
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_job_resumes_with_an_accepted_build_on_every_machine(cluster, search, start_launcher, is_cancelled):
+    cluster.program = shutil.copy(BIN_DIRECTORY / cluster.program, cluster.directory / "search")
+    cluster.job_directory = cluster.directory / "a0"
+    search.task_count = 20_000
+
+    def start_launchers():
+        arguments = [time.time(), "--nodes", 2, *search.get_arguments()]
+        launchers = [start_launcher("a", 2, index, *arguments) for index in range(2)]
+        wait_until(lambda: len((cluster.get_status() or {}).get("nodes", [])) == 3, "all nodes")
+        return launchers
+
+    launchers = start_launchers()
+    if is_cancelled:
+        cluster.run_tool("cancel").assert_exit_code(0)
+    else:
+        launchers[0].send_signal(signal.SIGINT)
+    for launcher in launchers:
+        launcher.assert_exit_code(1 if is_cancelled else 75)
+    # Without its build id, the program counts as another build.
+    subprocess.run(["objcopy", "--remove-section", ".note.gnu.build-id", cluster.program], check=True)
+    for directory in ("a0", "a1"):
+        process = cluster.run_process("lifeline", "restart", "--accept-build", "--job-dir", directory)
+        process.assert_exit_code(0)
+    launchers = start_launchers()
+    search.accelerate()
+    search.release_final_task()
+    assert_result(launchers, search.get_result())
+
+
+@pytest.mark.parametrize("interrupted_index", [0, 1])
+def test_interrupt_of_one_launcher_ends_all(cluster, search, start_launcher, interrupted_index):
+    cluster.job_directory = cluster.directory / "a0"
+    arguments = [time.time(), "--nodes", 2, "--join-timeout-s", 3600, *search.get_arguments()]
+    launchers = [start_launcher("a", 2, index, *arguments) for index in range(2)]
+    wait_until(lambda: len((cluster.get_status() or {}).get("nodes", [])) == 3, "all nodes")
+    launchers[interrupted_index].send_signal(signal.SIGINT)
+    for launcher in launchers:
+        launcher.assert_exit_code(75)
+    assert "the job is suspended" in launchers[0].read_stderr()
