@@ -10,6 +10,7 @@ import functools
 import inspect
 import itertools
 import math
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -34,6 +35,7 @@ class Change(NamedTuple):
     holder: Any  # The object with that attribute, or None for a variable of a class or a module.
     changed_object: Any = None  # None for an assignment to the search, a class or a module.
     depth: int = 0  # The number of subscripts that lead from the attribute to `changed_object`.
+    is_in_library: bool = False  # `changed_object` is an object of a library, or a part of one.
 
 
 class WatchedNames(NamedTuple):
@@ -55,6 +57,13 @@ def make_watched_names(names: set[str], code: UserCode, writers: set[Any], users
 
 def is_equal_value(left: Any, right: Any) -> bool:
     return left is right or (is_flat([left, right]) and type(left) is type(right) and bool(left == right))
+
+
+def is_library_object(value: Any) -> bool:
+    """Whether a call that only reads `value` may fill a cache in it, as in a graph or a sparse matrix."""
+    kind = type(value)
+    is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
+    return not (is_standard or is_exact_array(value) or is_user_class(kind))
 
 
 def list_assigned_attributes(instance: Any) -> list[str]:
@@ -161,16 +170,18 @@ class ChangeWatch:
         owners = dict(describer.objects.values())
         for value in values:
             index, depth = describer.objects.get(id(value), (-1, None))[0], 0
+            is_in_library = is_library_object(value)
             while index >= 0:
                 index, template, argument = steps[index]
                 owner = owners.get(index)
                 if template == "{}.{}" and is_user_class(type(owner)):
-                    yield Change(argument, owner, value, depth)
+                    yield Change(argument, owner, value, depth, is_in_library)
                     break
                 if id(owner) in root_names:
-                    yield Change(root_names[id(owner)], None, value, depth)
+                    yield Change(root_names[id(owner)], None, value, depth, is_in_library)
                     break
                 depth += template in SUBSCRIPT_TEMPLATES
+                is_in_library = is_in_library or is_library_object(owner)
 
 
 @functools.cache
@@ -191,7 +202,20 @@ def select_set_up_names(search_type: type, method_name: str, method_names: tuple
 
 
 class LocalChangeError(InputError):
-    pass
+    changes: list[Change]
+
+
+def make_change_error(method_name: str, changes: list[Change]) -> LocalChangeError:
+    change = min(changes, key=lambda change: change.is_in_library)
+    cache_advice = ". If the call only fills a cache of that library, make it once in `__init__` too"
+    error = LocalChangeError(
+        f"`{method_name}` has changed `{change.name}`, which later calls read. Each worker has its own copy "
+        "of the search and of the global variables, and only one would have the change. Compute the value in "
+        "`__init__` or in a `functools.cached_property`, or return it as part of the root or the round"
+        + (cache_advice if change.is_in_library else "")
+    )
+    error.changes = changes
+    return error
 
 
 def forbid_changes(search: Any, method_name: str, method_names: tuple[str, ...]) -> Callable[..., Any]:
@@ -207,29 +231,33 @@ def forbid_changes(search: Any, method_name: str, method_names: tuple[str, ...])
         if changes := list(watch.list_changes()):
             describer = Describer(dict.fromkeys((*definition_names, id(search))))
             describer.describe_value(result, "")
-            for change in changes:
-                if id(change.changed_object) not in describer.objects:
-                    raise LocalChangeError(
-                        f"`{method_name}` has changed `{change.name}`, which later calls read. Each worker "
-                        "has its own copy of the search and of the global variables, and only one would "
-                        "have the change. Compute the value in `__init__` or in a "
-                        "`functools.cached_property`, or return it as part of the root or the round"
-                    )
+            if changes := [item for item in changes if id(item.changed_object) not in describer.objects]:
+                raise make_change_error(method_name, changes)
         return result
 
     return call_method
 
 
 def list_names_after_call() -> frozenset[str]:
-    """Return the names that the function which has called this package loads after that call."""
+    """Return the names whose values the function which has called this package may read after that call."""
     frame = inspect.currentframe()
     while frame is not None and frame.f_globals.get("__package__") == __package__:
         frame = frame.f_back
+    if frame is None:
+        return frozenset()
+    instructions = [item for item in dis.get_instructions(frame.f_code) if item.offset > frame.f_lasti]
+    unconditional = itertools.takewhile(lambda item: "JUMP" not in item.opname, instructions)
+    store_offsets = {  # A later load of such a variable gets the new value.
+        item.argval: item.offset
+        for item in reversed(list(unconditional))
+        if item.opname in ("STORE_NAME", "STORE_GLOBAL")
+    }
     return frozenset(
-        instruction.argval
-        for instruction in (dis.get_instructions(frame.f_code) if frame else ())
-        if frame and instruction.offset > frame.f_lasti
-        if instruction.opname in ("LOAD_ATTR", "LOAD_NAME", "LOAD_GLOBAL")
+        item.argval
+        for item, next_item in itertools.pairwise(instructions)
+        if item.opname in ("LOAD_ATTR", "LOAD_NAME", "LOAD_GLOBAL")
+        if item.opname == "LOAD_ATTR" or item.offset < store_offsets.get(item.argval, math.inf)
+        if next_item.opname not in ("LOAD_ATTR", "LOAD_METHOD") or next_item.argval != "clear"
     )
 
 

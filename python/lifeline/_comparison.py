@@ -26,6 +26,7 @@ from ._forking import (
 )
 from ._loading import collect_methods, list_method_names, load_definition
 from ._references import initial_objects, observe_cached_properties
+from ._repetition import add_repeated_methods
 from ._subtrees import (
     MAX_SELECTION_DURATION_S,
     TIMEOUT_S,
@@ -83,7 +84,7 @@ def serve_caller() -> None:
         pickle.dump(reply, replies)
         replies.flush()
         index, solve = pickle.load(requests)
-        methods = collect_methods(loaded.kind, loaded.searches[index])
+        methods = collect_methods(loaded.kind, loaded.searches[index], loaded.repeated_methods)
         reply = call_in_fork(lambda: solve(loaded.kind, methods), TIMEOUT_S)
 
 
@@ -135,7 +136,7 @@ class Comparison:
             reseed_numpy_generator(self.definition.reseeds_numpy)
             initial_objects.add_search_objects(self.definition.objects)
             observe_cached_properties()
-            return function(collect_methods(self.kind, search))
+            return function(collect_methods(self.kind, search, self.definition.header["repeated_methods"]))
 
         restore_random_state = keep_seeded_random_state(self.definition.seeds_random)
         return call_in_fork(add_objects_and_call, TIMEOUT_S)
@@ -269,6 +270,9 @@ def make_compared_definition(searches: list[Any], make_definition: Callable[[], 
         definition = make_definition()
         with contextlib.suppress(BrokenPipeError, EOFError):
             comparison = Comparison(definition, node)
+            if len(searches) == 1:  # Instances may share the changed object.
+                call_in_caller = functools.partial(comparison.call_in_caller, searches[0])
+                definition = comparison.definition = add_repeated_methods(definition, call_in_caller)
             comparison.send_request(definition.data)
             for index in select_search_indices(searches):
                 selection = comparison.select_samples(searches[index])

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypedDict
 
 from ._description import Description
 from ._errors import InputError
-from ._files import append_checksum
+from ._files import CHECKSUM_SIZE, append_checksum
 from ._job_definitions import StoredDefinitions, describe_definitions, is_definition
 from ._libraries import capture_library_state, read_user_source, reseeds_numpy, seeds_random
 from ._pickling import dump_search
@@ -50,6 +50,7 @@ class Header(TypedDict):
     libraries: dict[str, str]  # The digest of each compared member of a library, by its full name.
     definitions: StoredDefinitions
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
+    repeated_methods: list[str]  # Each worker calls these first; see `_repetition.py`.
 
 
 class Definition(NamedTuple):
@@ -146,12 +147,22 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
         },
         definitions=describe_definitions([*own_definitions, *pickled_search.definitions], own_paths),
         cells=collect_cells(pickled_search.definitions),
+        repeated_methods=[],
     )
     pickles = pickle.dumps((module_state, library_state, pickled_search.data))
-    data = append_checksum(json.dumps(header).encode() + b"\n" + pickles)
+    data = join_definition(header, pickles)
     objects = [*module_objects.values(), *pickled_search.objects]
     seed_flags = seeds_random(source), reseeds_numpy(source)
     return Definition(header, data, objects, pickled_search.description, *seed_flags, used_modules)
+
+
+def join_definition(header: Header, pickles: bytes) -> bytes:
+    return append_checksum(json.dumps(header).encode() + b"\n" + pickles)
+
+
+def replace_header(definition: Definition, header: Header) -> Definition:
+    pickles = split_definition(definition.data)[1][:-CHECKSUM_SIZE]
+    return definition._replace(header=header, data=join_definition(header, pickles))
 
 
 def split_definition(definition: bytes) -> tuple[Header, bytes]:

@@ -111,6 +111,11 @@ class JobDirectory:
     def is_submitted_to_slurm(self) -> bool:
         return (self.path / "slurm/command").exists()
 
+    def is_submitted_with(self, arguments: list[str]) -> bool:
+        """`lifeline submit` records its command once it has found no job of another one."""
+        command = read_file(self.path / "slurm/absolute-command") or b""
+        return shlex.split(os.fsdecode(command))[1:] == arguments
+
     def read_state(self) -> JobState:
         return JobState(*_native.read_job_state(os.fsencode(self.path)))
 

@@ -102,7 +102,8 @@ def verify_input_files(document: Document) -> None:
 def make_job_definitions(header: Header | None) -> JobDefinitions:
     """Neither a solver nor a job of format 1 has any."""
     default = StoredDefinitions(layouts={}, module_names={})
-    return JobDefinitions(header.get("definitions", default) if header else default, parse_json)
+    stored = header.get("definitions", default) if header else default
+    return JobDefinitions(stored, parse_json, header is not None and "format" not in header)
 
 
 class Job:

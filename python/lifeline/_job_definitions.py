@@ -15,7 +15,7 @@ import os
 import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType, ModuleType
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, TypedDict
 
 from . import _native
@@ -103,7 +103,10 @@ def generate_class(module_name: str, name: str, layout: str, parse_json: Callabl
 
 
 class JobDefinitions:
-    def __init__(self, stored: StoredDefinitions, parse_json: Callable[[str], Any]) -> None:
+    def __init__(
+        self, stored: StoredDefinitions, parse_json: Callable[[str], Any], is_format_1: bool
+    ) -> None:
+        self.is_format_1 = is_format_1
         self.layouts, self.module_names, self.parse_json = (
             stored["layouts"],
             stored["module_names"],
@@ -158,6 +161,11 @@ class JobDefinitions:
 
 
 current_job = contextvars.ContextVar[JobDefinitions | None]("current_job", default=None)  # None on a node.
+node_job = SimpleNamespace(is_format_1=False)  # The job that this process has loaded.
+
+
+def is_job_of_format_1() -> bool:
+    return bool((current_job.get() or node_job).is_format_1)
 
 
 def find_job_definition(module_name: str, name: str) -> Any:

@@ -111,11 +111,15 @@ def submit(
         ]
     else:
         command = job._make_run_command(stored_search.program_path, call.arguments)
+
+    def is_accepted() -> bool:
+        return files.is_submitted_with(call.arguments) if uses_slurm else is_running(job)
+
     with contextlib.closing(Submitter(command, files.python_path)) as submitter:
         exit_code = submitter.wait_for_exit(
             None if initial_state.result else SLURM_REJECTION_TIMEOUT_S if uses_slurm else 0
         )
-        while not uses_slurm and exit_code is None and not is_running(job):
+        while exit_code is None and not is_accepted():
             exit_code = submitter.wait_for_exit(START_POLL_INTERVAL_S)
         if exit_code is None:
             call.accept_job(job._read_state())

@@ -20,6 +20,7 @@ from ._definition import Header, split_definition
 from ._description import Describer, Description
 from ._files import has_valid_checksum
 from ._format_1 import VariableCodecOfFormat1, load_search_of_format_1
+from ._job_definitions import node_job
 from ._libraries import LibraryState, verify_libraries
 from ._loaded_files import loaded_files
 from ._locations import Locations, read_locations
@@ -35,7 +36,7 @@ from ._variables import ModuleSynchronizer
 from ._worker_state import fork_policy
 from ._workers import cache_worker
 
-MAX_RECENT_SEARCH_COUNT = 32  # These keep their results of `make_worker`.
+MAX_RECENT_SEARCH_COUNT = 32  # These keep their wrapped methods.
 METHOD_NAMES = (
     "make_root",
     "execute",
@@ -150,26 +151,34 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
         return spec
 
 
-def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_worker: bool) -> None:
-    """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
-
-    def call_after_worker(method: Callable[..., Any], *arguments: Any) -> Any:
-        get_worker()
+def precede_methods(methods: dict[str, Any], prepare_worker: Callable[[], Any]) -> None:
+    def call_method(method: Callable[..., Any], *arguments: Any) -> Any:
+        prepare_worker()
         return method(*arguments)
 
+    methods.update({name: functools.partial(call_method, method) for name, method in methods.items()})
+
+
+def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_worker: bool) -> None:
+    """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
     if takes_worker:
         execute = methods["execute"]
         methods["execute"] = lambda task, context: execute(task, get_worker(), context)
     else:
-        methods.update(
-            {name: functools.partial(call_after_worker, method) for name, method in methods.items()}
-        )
+        precede_methods(methods, get_worker)
 
 
 def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
     """The root may be an object of the search, which tasks change in place before it is rolled back."""
     get_root = functools.cache(lambda: _native.copy_task(make_root()))
     return lambda: _native.copy_task(_native.restore_task(*get_root()))[0]
+
+
+def call_methods_first(methods: dict[str, Any], names: list[str]) -> None:
+    """Call the methods with `names` once, before any other one. Later calls return the same results."""
+    first_methods = {name: make_repeatable(methods[name]) for name in names}
+    methods.update(first_methods)
+    precede_methods(methods, functools.cache(lambda: [method() for method in first_methods.values()]))
 
 
 def complete_round_methods(methods: dict[str, Any], search: Any) -> None:
@@ -186,6 +195,7 @@ class LoadedSearches(NamedTuple):
     kind: str
     searches: list[Any]
     describe_search: Callable[[], Description]
+    repeated_methods: list[str]
 
 
 def enter_locations(header: Header, locations: Locations | None) -> None:
@@ -206,6 +216,7 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
     if locations and locations["definition_fingerprint"] != _native.compute_fingerprint(definition):
         locations = None
     enter_locations(header, locations)
+    node_job.is_format_1 = "format" not in header
     sys.setrecursionlimit(header.get("recursion_limit", sys.getrecursionlimit()))
     import_cloudpickle()  # Before the fork, and before an import can need it.
     fork_policy.has_process_state = bool(module_state.process_state)
@@ -226,6 +237,7 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
         header["kind"],
         search if isinstance(search, list) else [search],
         lambda: Describer(None, module_object_ids).describe_value(search, "search"),
+        header.get("repeated_methods", []),
     )
 
 
@@ -262,11 +274,11 @@ def list_method_names(search: Any) -> tuple[str, ...]:
     return tuple(name for name in (*METHOD_NAMES, "make_worker") if hasattr(search, name))
 
 
-def collect_methods(kind: str, search: Any) -> dict[str, Any]:
+def collect_methods(kind: str, search: Any, repeated_methods: list[str]) -> dict[str, Any]:
     method_names = list_method_names(search)
     methods = {
         name: forbid_changes(search, name, method_names)
-        if name in SET_UP_METHOD_NAMES
+        if name in SET_UP_METHOD_NAMES and name not in repeated_methods
         else getattr(search, name)
         for name in method_names
     }
@@ -276,6 +288,8 @@ def collect_methods(kind: str, search: Any) -> dict[str, Any]:
     get_worker = cache_worker(make_worker) if make_worker else lambda: None  # It is called after the fork.
     if make_worker:
         bind_worker(methods, get_worker, kind in ("search", "rounds"))
+    if repeated_methods:
+        call_methods_first(methods, repeated_methods)
     initial_objects.prepare_worker = methods["prepare_worker"] = get_worker
     methods["names"] = method_names
     if kind == "rounds":
@@ -289,8 +303,8 @@ def collect_methods(kind: str, search: Any) -> dict[str, Any]:
 
 @functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
 def get_methods(search_index: int) -> dict[str, Any]:
-    kind, searches, _ = loaded_definition.get_searches()
-    return collect_methods(kind, searches[search_index])
+    loaded = loaded_definition.get_searches()
+    return collect_methods(loaded.kind, loaded.searches[search_index], loaded.repeated_methods)
 
 
 def load_search(problem: bytes) -> dict[str, Any]:

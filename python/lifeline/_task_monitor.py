@@ -4,7 +4,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from . import _native
+from . import _native, _unavailable
 from ._changes import ChangeWatch, describe_lost_result, watch_results
 from ._description import Describer
 from ._errors import InputError
@@ -86,5 +86,5 @@ def verify_tasks() -> None:
     """Raise InputError if the results of the tasks so far may be wrong."""
     task_monitor.check_search()
     loaded_files.record_new_libraries()
-    if refusal := task_monitor.refusal or loaded_files.refusal:
+    if refusal := task_monitor.refusal or loaded_files.refusal or next(iter(_unavailable.refusals), None):
         raise InputError(refusal)

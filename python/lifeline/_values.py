@@ -9,7 +9,7 @@ import sys
 from typing import Any
 
 from ._comparability import has_known_equality, has_known_order
-from ._job_definitions import find_job_definition, get_job_class_name
+from ._job_definitions import find_job_definition, get_job_class_name, is_job_of_format_1
 from ._pickling import find_definition
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
@@ -107,7 +107,9 @@ def reduce_instance(value: Any, form: int) -> tuple[Any, ...]:
         return reduce_number(value, form)
     if isinstance(value, collections.OrderedDict) and form != JSON_FORM:
         return "ordered_dict", list(map(list, value.items()))
-    if isinstance(value, collections.Counter) and form in (KEY_FORM, RESULT_KEY_FORM):
+    # Keys are compared by their encodings, and those that a job of format 1 has saved include the zeros.
+    is_counter = isinstance(value, collections.Counter) and not is_job_of_format_1()
+    if is_counter and form in (KEY_FORM, RESULT_KEY_FORM):
         return None, {key: count for key, count in value.items() if count != 0}
     for base, convert in BASE_CONVERTERS.items():
         if isinstance(value, base):

@@ -18,6 +18,7 @@ from ._module_pickling import VariableCodec, index_library_objects, load_value
 from ._reduction import get_namespace, set_attributes
 from ._references import ObjectIndex, index_module_objects, index_objects, initial_objects
 from ._shells import IMPLICIT_MEMBERS, assign_class_member, list_member_attributes, list_registered_classes
+from ._unavailable import make_unavailable_value
 
 IMPLICIT_VARIABLES = {
     *vars(types.ModuleType("")),
@@ -225,7 +226,12 @@ class ModuleSynchronizer:
 
     def load_group(self, path: Path, variable: Variable) -> None:
         if variable.defect:
-            raise make_refusal(".".join(path), variable.defect)
+            refusal = make_refusal(".".join(path), variable.defect)
+            if variable.digest or len(path) > 2:
+                raise refusal
+            # Most such variables are left over from the import, like a closed file, and no task uses them.
+            own_value = get_namespace(find_owner(path)).get(path[-1])
+            return self.assign_variable(path, make_unavailable_value(refusal, own_value))
         try:
             values = load_value(self.state.groups[variable.group_index])
         except Exception as error:

@@ -1,4 +1,4 @@
-"""Keeps the results of `make_worker` in a worker process, and releases them at its end."""
+"""Keeps the result of `make_worker` in a worker process, and releases it at its end."""
 
 import functools
 import gc
@@ -10,7 +10,14 @@ caches: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def cache_worker(make_worker: Callable[[], Any]) -> Callable[[], Any]:
-    cache = functools.cache(make_worker)
+    """A process has one worker at a time, since `make_worker` may configure a library for its own search."""
+
+    def replace_worker() -> Any:
+        for other_cache in caches:
+            other_cache.cache_clear()
+        return make_worker()
+
+    cache = functools.cache(replace_worker)
     caches.add(cache)
     return cache
 

@@ -37,6 +37,24 @@ void convert_to_float(PartialResult& result) {
   }
 }
 
+/// Like NumPy, adds a number to each element of an array: it replaces a number in `result` by such an array.
+void broadcast_number(PartialResult& result, const PartialResult& other) {
+  const auto* array = std::get_if<ArraySum>(&other.data);
+  if (array == nullptr) {
+    return;
+  }
+  const std::size_t size = std::visit([](const auto& numbers) { return numbers.size(); }, array->elements);
+  if (const auto* number = std::get_if<double>(&result.data)) {
+    result.data = ArraySum{.shape = array->shape, .elements = std::vector<double>(size, *number)};
+  } else if (const auto* integer = std::get_if<Integer>(&result.data)) {
+    if (integer->value < INT64_MIN || integer->value > INT64_MAX) {
+      throw std::overflow_error("cannot combine results: one is an array, and the other an int beyond int64");
+    }
+    const auto element = integer->value.convert_to<std::int64_t>();
+    result.data = ArraySum{.shape = array->shape, .elements = std::vector<std::int64_t>(size, element)};
+  }
+}
+
 Value transform_elements(Kind kind, const auto& elements, const auto& make_value) {
   Compound compound{kind};
   compound.elements.reserve(elements.size());
@@ -133,6 +151,8 @@ void PartialResult::combine(PartialResult other) {
   if (std::holds_alternative<std::monostate>(data)) {
     data.swap(other.data);
   }
+  broadcast_number(*this, other);
+  broadcast_number(other, *this);
   if (std::holds_alternative<double>(data) || std::holds_alternative<double>(other.data)) {
     convert_to_float(*this);
     convert_to_float(other);

@@ -338,18 +338,23 @@ TaskCopy copy_task(py::handle task) {
   return run_copier(task, Replacement::current_state, false);
 }
 
-py::object restore_task(const TaskCopy& task) {
+bool has_changed_reference(const TaskCopy& task) {
   if (!task.references) {
-    return task.object;
+    return false;
   }
   ChangeCheck change_check;
   for (Py_ssize_t index = 0; index < PyList_GET_SIZE(task.references.ptr()); ++index) {
     Snapshot* const snapshot = find_snapshot(PyList_GET_ITEM(task.references.ptr(), index));
     if (snapshot != nullptr && change_check.is_changed(*snapshot)) {
-      return run_copier(task.object, Replacement::initial_state, false).object;
+      return true;
     }
   }
-  return task.object;
+  return false;
+}
+
+py::object restore_task(const TaskCopy& task) {
+  return has_changed_reference(task) ? run_copier(task.object, Replacement::initial_state, false).object
+                                     : task.object;
 }
 
 TaskCopy make_canonical_copy(const TaskCopy& task) {

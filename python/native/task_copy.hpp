@@ -14,6 +14,9 @@ struct TaskCopy {
 /// Shares the immutable parts and the unchanged initial objects, and copies the rest.
 TaskCopy copy_task(py::handle task);
 
+/// Whether an object of its `references` differs from its initial state.
+bool has_changed_reference(const TaskCopy& task);
+
 /// Returns the task to run. If an object of its `references` has changed, that has a copy of its initial
 /// state.
 py::object restore_task(const TaskCopy& task);

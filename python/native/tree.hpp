@@ -11,10 +11,10 @@ namespace lifeline::python {
 /// A generator cannot be pickled, so a state lists all its children when the first one is needed.
 template <typename Bound>
 struct TreeState {
-  PythonValue value;
+  mutable PythonValue value;  ///< A method may change it in place, and the later ones get that change.
   std::vector<PythonValue> children;  ///< Those that remain, with the next one last.
   bool is_expanded = false;
-  /// The Python state does not change, and so neither does its bound. Only the owning bag reads it.
+  /// From the only call of `get_bound`. Only the owning bag reads it.
   mutable std::optional<Bound> bound;
 
   [[nodiscard]] std::string report() const { return value.report(); }
@@ -61,7 +61,12 @@ struct Tree {
 
   /// Returns `convert(method(state))`.
   static auto call_method(py::handle method, const State& state, const auto& convert) {
-    return run_user_code([&] { return convert(call_function(method, state.value.get_object())); });
+    return run_user_code([&] {
+      const py::object argument = state.value.get_object();
+      auto result = convert(call_function(method, argument));
+      state.value.keep_changes(argument);
+      return result;
+    });
   }
 
   /// Implements `make_next_child`. `make_children()` returns an iterable or None.

@@ -16,8 +16,12 @@ void set_task_error(std::exception_ptr error);
 /// Throws the exception of set_task_error(), if there is one.
 void check_task_error();
 
+/// Counts the calls of run_user_code(), outside of which no object changes.
+inline std::uint64_t user_call_count = 0;
+
 /// Returns `function()`, and turns a Python exception into one that can fail the job.
 auto run_user_code(const auto& function) {
+  ++user_call_count;
   try {
     return function();
   } catch (const py::error_already_set& error) {
@@ -38,8 +42,24 @@ py::object call_function(py::handle function, const Arguments&... arguments) {
 
 /// A task, a state or a round. It is pickled only when it leaves its worker.
 struct PythonValue : TaskCopy {
-  /// Returns the argument for a method. Call it within run_user_code().
-  [[nodiscard]] py::object get_object() const { return references ? restore_task(*this) : object; }
+  /// The call of run_user_code() at whose start `references` are known to be unchanged.
+  std::uint64_t unchanged_call_index = 0;
+
+  /// Returns the argument for a method. Call it within run_user_code(), before any user code.
+  [[nodiscard]] py::object get_object() const {
+    return references && unchanged_call_index != user_call_count ? restore_task(*this) : object;
+  }
+
+  /// Ends a call of run_user_code(). `argument` is from get_object(), and a method may have changed it.
+  void keep_changes(const py::object& argument) {
+    if (!references) [[likely]] {
+      return;
+    }
+    if (!argument.is(object) || has_changed_reference(*this)) {
+      *this = {copy_task(argument)};
+    }
+    unchanged_call_index = user_call_count + 1;
+  }
 
   void encode(Encoder& encoder) const;
   void decode(Decoder& decoder);

@@ -43,10 +43,15 @@ std::pair<ObjectKey, std::uint64_t> ObjectStore::identify_step(const Operation& 
   if (!step) {
     return {make_step_key(operation.set_up_step), hash_repeated_step(operation)};
   }
-  if (const ObjectKey earlier_release_key = make_step_key(step->call_number);
-      find_object(earlier_release_key)) {
-    return {earlier_release_key,
-            hash_set_up_step(operation.key.address, operation.opcode, operation.argument)};
+  const ObjectKey earlier_release_key = make_step_key(step->call_number);
+  if (const std::optional<StoredObject> record = find_object(earlier_release_key)) {
+    // That release has hashed the inserted value too, which this one may encode otherwise. The record is
+    // certainly that of this call unless the chunks of a constant have preceded it.
+    const bool is_same_insertion =
+        operation.opcode == Opcode::get_or_insert && step->call_number == step->sequence_number;
+    return {earlier_release_key, is_same_insertion ? record->type
+                                                   : hash_set_up_step(operation.key.address, operation.opcode,
+                                                                      operation.argument)};
   }
   return {{.address = make_address(encode(step->sequence_number, get_step_sequence(operation))),
            .group = set_up_group},

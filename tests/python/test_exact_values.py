@@ -208,6 +208,19 @@ def test_array_is_summed_in_any_layout():
     }
 
 
+@pytest.mark.parametrize(
+    "addends", [[0, numpy.arange(3), 2, numpy.arange(3)], [numpy.arange(3), 0.5], [0, numpy.ones((2, 2)), 0]]
+)
+def test_number_is_added_to_each_element_of_an_array(addends):
+    result, expected = add_all(addends), sum(addends)
+    assert (result.tolist(), result.dtype) == (expected.tolist(), expected.dtype)
+
+
+def test_sum_of_an_array_and_a_larger_integer_is_refused():
+    with pytest.raises(Exception, match="an int beyond int64"):
+        add_all([2**63, numpy.arange(3)])
+
+
 def test_sum_of_a_float_and_a_larger_integer_is_refused():
     with pytest.raises(Exception, match="an int beyond"):
         add_all([10**400, 0.5])

@@ -354,9 +354,40 @@ def test_later_call_with_another_function_does_not_get_the_stored_result(tmp_pat
 def test_value_that_cannot_be_sent_is_refused_unless_it_is_process_state(tmp_path, source, statement, cause):
     write_modules(tmp_path, model=f"SCALE = 1\n{source}", unused=source)
     statements = f"import model, unused\nmodel.SCALE = 7\n{statement}"
-    refusal = evaluate_twice(tmp_path, statements, "model.SCALE")
+    expression = "model.SCALE * bool([model.state, str(model.state)])"
+    refusal = evaluate_twice(tmp_path, statements, expression)
     assert cause in refusal and "process_state=['model.state']" in refusal
-    assert evaluate_twice(tmp_path, statements, "model.SCALE", "process_state=['model.state']") == [7, 7]
+    assert evaluate_twice(tmp_path, statements, expression, "process_state=['model.state']") == [7, 7]
+
+
+LEFTOVER_VARIABLES = """
+    import csv, pickle, sqlite3
+    import numpy
+    with open(__file__, "rb") as file:
+        SCALE = len(file.read(1))
+    rows = list(reader := csv.DictReader(["a", "1"]))
+    numpy.savez(f"{__file__}.npz", a=[1])
+    archive = numpy.load(f"{__file__}.npz")
+    database = sqlite3.connect(":memory:")
+    def read_version():
+        try:
+            return database.execute("pragma user_version").fetchone()[0]
+        except Exception:
+            return 0
+"""
+
+
+def test_variable_that_cannot_be_sent_is_accepted_if_no_task_uses_it(tmp_path):
+    write_modules(tmp_path, model=LEFTOVER_VARIABLES)
+    assert evaluate_twice(tmp_path, "import model\nmodel.SCALE += 6", "model.SCALE") == [7, 7]
+
+
+@pytest.mark.parametrize("options", ["", "compare_with_caller=False"])
+def test_use_of_a_variable_that_cannot_be_sent_is_refused_although_the_task_catches_that(tmp_path, options):
+    write_modules(tmp_path, model=LEFTOVER_VARIABLES)
+    statements = "import model\nmodel.database.execute('pragma user_version = 7')"
+    refusal = evaluate_twice(tmp_path, statements, "model.read_version()", options)
+    assert "process_state=['model.database']" in refusal or "another result than this process" in refusal
 
 
 LIBRARY = """

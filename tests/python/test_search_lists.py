@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import time
 
 import pytest
@@ -103,3 +104,30 @@ def test_rounds_are_refused():
 
     with pytest.raises(lifeline.InputError, match="rounds or set-up code"):
         lifeline.run([Rounds(4)])
+
+
+class ConfiguredLeaves(lifeline.Enumeration):
+    """The environment stands for a library with a setting."""
+
+    def __init__(self, weight):
+        self.weight = weight
+
+    def make_worker(self):
+        os.environ["LEAF_WEIGHT"] = str(self.weight)
+
+    def make_root(self):
+        return 0
+
+    def make_children(self, level):
+        return [level + 1] * 2 if level < 8 else []
+
+    def visit(self, level):
+        time.sleep(0.0005 * (level == 8))
+        return int(os.environ["LEAF_WEIGHT"]) * (level == 8)
+
+
+def test_tasks_have_the_settings_of_their_own_make_worker():
+    """A worker that returns to an instance after a steal has meanwhile called that of another one."""
+    weights = range(1, 25)
+    instances = lifeline.run(list(map(ConfiguredLeaves, weights)), nodes=2, workers=3).result.instances
+    assert [instance.result for instance in instances] == [256 * weight for weight in weights]

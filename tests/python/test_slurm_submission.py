@@ -68,6 +68,32 @@ def test_rejected_submission_raises_with_the_message_of_slurm(slurm, tmp_path):
     assert "JobError" in caller.read_stderr() and "invalid partition" in caller.read_stderr().lower()
 
 
+def test_refused_search_keeps_the_program_of_a_queued_job_although_squeue_is_slow(slurm, tmp_path):
+    script = """
+import os, sys, lifeline
+os.environ["PATH"] = sys.argv[3] + ":" + os.environ["PATH"]
+methods = dict.fromkeys(["make_root", "make_children"], lambda *arguments: ())
+methods["visit" if sys.argv[2] == "Enumeration" else "is_solution"] = lambda self, state: 7
+Root = type("Root", (getattr(lifeline, sys.argv[2]),), methods)
+lifeline.submit(Root(), job_dir=sys.argv[1], max_nodes=1, cpus_per_node=1, sbatch_option=["--hold"],
+                poll_interval_s=0.2)
+"""
+    (slow_directory := tmp_path / "slow").mkdir()
+    (slow_directory / "squeue").write_text(f'#!/bin/sh\nsleep 2\nexec {shutil.which("squeue")} "$@"\n')
+    (slow_directory / "squeue").chmod(0o700)
+
+    def submit_search(kind, path):
+        return slurm.start_process(sys.executable, "-c", script, tmp_path / "job", kind, path)
+
+    submit_search("Enumeration", tmp_path).assert_exit_code(0)
+    wait_until(lambda: slurm.run_command("squeue", "-h").strip(), "the queued job")
+    (caller := submit_search("Decision", slow_directory)).assert_exit_code(1)
+    assert "with another command" in caller.read_stderr()
+    slurm.run_command("scontrol", "release", slurm.run_command("squeue", "-h", "-o%i").strip())
+    assert lifeline.Job(tmp_path / "job").wait(60).result == 7
+    wait_until(lambda: not list_job_processes(tmp_path), "the exit of the submitter, which needs Slurm")
+
+
 def test_queued_job_is_resubmitted_only_with_its_own_search_and_initial_solution(slurm, tmp_path):
     """A job that Slurm holds has no record yet, so its input files are all that defines it."""
     script = """

@@ -14,13 +14,17 @@ import lifeline
 pytestmark = pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the job has bytecode of Python 3.11")
 
 
+def upgrade_project(name, directory):
+    shutil.unpack_archive(Path(__file__).parent / f"jobs/{name}-0.4.0.tar.gz", directory)
+    tool_path = Path(lifeline.__file__).parent / "bin/lifeline"
+    subprocess.run([tool_path, "restart", "--accept-build", "--job-dir", directory / "job"], check=True)
+    return directory
+
+
 @pytest.fixture
 def project_directory(tmp_path):
     """It has script.py, model.py, and their job, which has completed 354 of 2,047 tasks."""
-    shutil.unpack_archive(Path(__file__).parent / "jobs/suspended-0.4.0.tar.gz", tmp_path)
-    tool_path = Path(lifeline.__file__).parent / "bin/lifeline"
-    subprocess.run([tool_path, "restart", "--accept-build", "--job-dir", tmp_path / "job"], check=True)
-    return tmp_path
+    return upgrade_project("suspended", tmp_path)
 
 
 def run_project(directory):
@@ -50,3 +54,12 @@ def test_finished_job_refuses_an_edited_script(project_directory, text, edited_t
     script_path = project_directory / "script.py"
     script_path.write_text(script_path.read_text().replace(text, edited_text))
     assert "InputError" in run_project(project_directory).stderr
+
+
+@pytest.mark.parametrize("name", ["keys", "set-up"])
+def test_values_that_are_now_encoded_otherwise_match_the_saved_ones(tmp_path, name):
+    """The keys are Counters with zeros, and enums. The set-up code has inserted a dataclass."""
+    process = run_project(upgrade_project(name, tmp_path))
+    assert "from snapshot" in process.stderr and process.returncode == 0, process.stderr
+    state, result, expected_result = json.loads(process.stdout)
+    assert (state, result) == ("finished", expected_result)

@@ -1,6 +1,7 @@
 """`spawn` and `yield` take a task by value, so the result is that of the plain recursion on any workers."""
 
 import collections
+import copy
 import contextlib
 import dataclasses
 import functools
@@ -111,6 +112,38 @@ def copy_in_worker(make_task, check_copy):
         context.add([int(check_copy(task, task_copy)) for task_copy in copies])
 
     return lifeline.run(Calls(add_outcomes), workers=1).result
+
+
+class Desorption(lifeline.Enumeration):
+    """`visit` relaxes its state in place, and `make_children` continues from there."""
+
+    def __init__(self):
+        self.heights, self.offsets = [3, 0, 2, 0, 4, 1], [0]
+
+    def make_root(self):
+        return self.heights, self.offsets, 0
+
+    def visit(self, state):
+        heights, offsets, depth = state
+        heights[:] = [height % 2 for height in heights]
+        offsets[0] += depth
+        return sum(heights) + offsets[0]
+
+    def make_children(self, state):
+        heights, offsets, depth = state
+        for index in range(len(heights) if depth < 4 else 0):
+            yield [*heights[:index], heights[index] + 1, *heights[index + 1:]], offsets, depth + 1
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_method_may_change_a_state_that_holds_an_object_of_the_search(worker_count):
+    def sum_subtree(search, state):
+        value = search.visit(state)
+        return value + sum(sum_subtree(search, copy.deepcopy(child)) for child in search.make_children(state))
+
+    search = Desorption()
+    result = lifeline.run(search, workers=worker_count, compare_with_caller=False).result
+    assert result == sum_subtree(search, search.make_root())
 
 
 def test_copy_keeps_cycles_shared_parts_closures_and_the_order_of_sets():

@@ -150,6 +150,39 @@ def test_result_in_the_search_is_refused_if_the_caller_reads_it():
         read_histogram(Collecting())
 
 
+SWEEP_SCRIPT = """
+    import json, lifeline
+    memo = {}
+    class Compositions(lifeline.Enumeration):
+        def __init__(self):
+            self.counts = [0, 0]
+        def make_root(self):
+            return ()
+        def make_children(self, state):
+            return [(*state, 0), (*state, 1)] if len(state) < 4 else []
+        def visit(self, state):
+            self.counts[:] = state.count(0), state.count(1)
+            return memo.setdefault(state, self.counts[1])
+    search = Compositions()
+    try:
+        counts = lifeline.run(search, workers=2).result
+        print(json.dumps([counts, EXPRESSION]))
+    except lifeline.InputError as error:
+        print(json.dumps(str(error)))
+"""
+
+
+def test_caller_may_assign_and_clear_variables_with_the_names_of_scratch_data(tmp_path):
+    source = SWEEP_SCRIPT.replace("EXPRESSION", "memo.clear()")
+    assert run_script(tmp_path / "script.py", source) == [49, None]
+
+
+@pytest.mark.parametrize("expression, name", [("search.counts", "counts"), ("len(memo)", "memo")])
+def test_caller_that_also_reads_those_data_is_refused(tmp_path, expression, name):
+    refusal = run_script(tmp_path / "script.py", SWEEP_SCRIPT.replace("EXPRESSION", expression))
+    assert f"the tasks change `{name}`" in refusal
+
+
 def test_result_in_the_search_is_refused_if_report_reads_it():
     class Reporting(Collecting):
         def report(self, result):
