@@ -125,6 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Changes to imported Python modules](module-state.md)
 - [Comparing a Python search with its caller](caller-comparison.md)
 - [Checks that hold for every Python task](python-every-task.md)
+- [Changes inside the objects of libraries by `make_root`](python-repeated-root.md)
 - [The identity of a Python job](python-job-identity.md)
 
 ## Skeletons and solvers

@@ -4,6 +4,5 @@ Found by a model that tested 023eaf64, which caused it. No release has it.
 
 - **Symptom.** A task raised NumPy's `AxisError`, and `str` of the caller's copy raised `AttributeError`.
 - **Cause.** The fix for [exceptions with their own parameters](python-exception-parameters.md) skips `__init__`, and an exception's reduction omits its slots.
-- **Fix.** A class with slots is restored by its `__init__`, as in any pickle.
-- **Cost.** If that `__init__` builds the message from its parameters, the message is garbled, as in 0.4.0.
-- **Test.** `test_exception_with_slots_reaches_the_caller`
+- **Fix.** The reduction includes the slots. A first fix called `__init__`, which garbled a message that is built from its parameters.
+- **Test.** `test_exception_with_slots_reaches_the_caller`, `test_exception_with_slots_and_its_own_parameters_reaches_the_caller`

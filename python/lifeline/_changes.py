@@ -66,14 +66,17 @@ def is_library_object(value: Any) -> bool:
     return not (is_standard or is_exact_array(value) or is_user_class(kind))
 
 
+def list_initial_attributes(instance: Any) -> dict[str, Any]:
+    """Return those in the snapshot of a plain instance. An empty slot has MISSING."""
+    slots, parts = get_type_traits(type(instance)).slots, _native.list_initial_parts(instance, MISSING)
+    entries = parts[len(slots):]
+    return dict(zip(slots, parts)) | dict(zip(entries[::2], entries[1::2]))
+
+
 def list_assigned_attributes(instance: Any) -> list[str]:
     """Return the names whose values differ from those in the snapshot of `instance`."""
-    traits = get_type_traits(type(instance))
-    parts, slot_count = _native.list_initial_parts(instance, MISSING), len(traits.slots)
-    entries = parts[slot_count:]
-    initial = dict(zip(traits.slots, parts)) | dict(zip(entries[::2], entries[1::2]))
-    current = list_attributes(instance)
-    names = (initial | current).keys() - traits.cached_names
+    initial, current = list_initial_attributes(instance), list_attributes(instance)
+    names = (initial | current).keys() - get_type_traits(type(instance)).cached_names
     return [
         name for name in names if not is_equal_value(initial.get(name, MISSING), current.get(name, MISSING))
     ]

@@ -226,15 +226,19 @@ class Comparison:
                 "compare_with_caller=False"
             )
 
-    def compare_passing(self, search: Any, task_count: int) -> None:
+    def compare_passing(self, search: Any, selection: Selection) -> None:
         """Refuse a search that needs its children to share an object. Copies are right if it reuses one."""
+        task_count = selection.task_count
 
         def solve_with(passing: Passing) -> list[Summary]:
             solve = functools.partial(solve_prefix, self.kind, passing=passing, task_count=task_count)
             return self.call_in_caller(search, solve) or []
 
         def solve_both_ways() -> Outcome:
-            outcome = solve_with(Passing.SHARED), solve_with(Passing.COPIED)
+            summaries = solve_with(Passing.MOVED if selection.has_local_part else Passing.COPIED)
+            if selection.has_linked_arrays:
+                return solve_with(Passing.RECURSIVE), summaries
+            outcome = solve_with(Passing.SHARED), summaries
             if list_differences(outcome):
                 recursive_summaries = solve_with(Passing.RECURSIVE)
                 if not recursive_summaries or list_differences((outcome[0], recursive_summaries)):
@@ -246,8 +250,9 @@ class Comparison:
                 f"the result depends on the identity of an object in a task: for the first {task_count} "
                 f"tasks, `{difference.path}` is {difference.number} in the plain recursion, and "
                 f"{difference.node_number} with the copies that `spawn` and `yield` make. Only an unchanged "
-                "object of the search or of a module is not copied. Compare with `==` instead of `is`, and "
-                "let no tasks communicate through an object. If the changes are a cache, give the class a "
+                "object of the search or of a module is not copied. The copy of a view has no link to its "
+                "array, and that of a NaN equals nothing. Compare by value, as by an `__eq__`, and let no "
+                "tasks communicate through an object. If the changes are a cache, give the class a "
                 "`__deepcopy__` that returns `self`. If the copies are right, pass compare_with_caller=False"
             )
 
@@ -258,8 +263,8 @@ class Comparison:
             self.compare_samples(search, index, selection.samples)
         if selection.duration_s < 2 * MAX_SELECTION_DURATION_S:
             self.compare_first_tasks(search, index, selection.task_count)
-            if selection.has_mutable_tasks:
-                self.compare_passing(search, selection.task_count)
+            if selection.has_mutable_tasks or selection.has_local_part:
+                self.compare_passing(search, selection)
             if selection.has_changed_objects:
                 self.compare_repetition(search, selection.task_count)
 

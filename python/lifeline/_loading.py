@@ -27,6 +27,7 @@ from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
+from ._restoration import restore_held_objects
 from ._retained_sources import RetainedSourceLoader, sources_by_digest
 from ._searches import count_parameters
 from ._settings import apply_settings
@@ -170,7 +171,12 @@ def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_wo
 
 def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
     """The root may be an object of the search, which tasks change in place before it is rolled back."""
-    get_root = functools.cache(lambda: _native.copy_task(make_root()))
+
+    @functools.cache
+    def get_root() -> Any:
+        restore_held_objects()
+        return _native.copy_task(make_root())
+
     return lambda: _native.copy_task(_native.restore_task(*get_root()))[0]
 
 
@@ -295,6 +301,7 @@ def collect_methods(kind: str, search: Any, repeated_methods: list[str]) -> dict
     if kind == "rounds":
         complete_round_methods(methods, search)
     else:
+        methods["make_uncopied_root"] = methods["make_root"]
         methods["make_root"] = make_repeatable(methods["make_root"])
     methods["preserves_spawn_order"] = bool(getattr(search, "preserves_spawn_order", False))
     methods["takes_threshold"] = "make_children" in methods and count_parameters(search.make_children) > 1
@@ -317,5 +324,7 @@ def load_search(problem: bytes) -> dict[str, Any]:
     loaded_definition.load_once(definition)
     methods, search = get_methods(int(index)), loaded_definition.get_searches().searches[int(index)]
     initial_objects.prepare_worker = methods["prepare_worker"]
+    task_monitor.check_search()
+    restore_held_objects()
     task_monitor.select_search(search, methods["names"])
     return methods

@@ -267,10 +267,11 @@ def get_module_member(module_name: str, name: str) -> Any:
     return getattr(importlib.import_module(module_name), name)
 
 
-def make_exception(kind: Any, arguments: tuple[Any, ...]) -> Any:
+def make_exception(kind: Any, arguments: tuple[Any, ...], slots: Iterable[tuple[str, Any]] = ()) -> Any:
     base = get_type_traits(kind).base
     exception = base.__new__(kind, *arguments)
     base.__init__(exception, *arguments)
+    set_attributes(exception, slots)
     return exception
 
 
@@ -279,7 +280,6 @@ def has_unsuitable_constructor(kind: Any) -> bool:
     return (
         issubclass(kind, BaseException)
         and isinstance(kind.__init__, FunctionType)
-        and not list_slots(kind)  # The reduction omits them, so only `__init__` can restore them.
         and not any(isinstance(method, FunctionType) for method in (kind.__reduce__, kind.__reduce_ex__))
     )
 
@@ -302,7 +302,8 @@ def call_reducer(value: Any, protocol: int) -> Any:
     reducer = reducers.get(ModuleType if issubclass(kind, ModuleType) else kind)
     if not reducer and has_unsuitable_constructor(kind):
         _, arguments, *states = value.__reduce_ex__(protocol)
-        return make_exception, (kind, arguments), *states
+        slots = tuple(entry for entry in list_attributes(value).items() if entry[0] in list_slots(kind))
+        return make_exception, (kind, arguments, slots), *states
     return reducer(value) if reducer else value.__reduce_ex__(protocol)
 
 

@@ -49,5 +49,6 @@ def add_repeated_methods(
     if not any(digests.values()) or digests != call_in_fork(describe_library_changes):
         return definition
     names, texts = list(digests), list(digests.values())
-    repeated_names = names[: texts.index(texts[-1]) + 1]
-    return replace_header(definition, definition.header | {"repeated_methods": repeated_names})
+    header = definition.header.copy()
+    header["repeated_methods"] = names[: texts.index(texts[-1]) + 1]
+    return replace_header(definition, header)

@@ -7,18 +7,22 @@ import collections
 import contextlib
 import enum
 import math
+import pickle
+import struct
 import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from . import _native
 from ._changes import ChangeWatch, LocalChangeError, describe_lost_result
+from ._copying import Category, has_plain_identity, select_category
 from ._description import Describer, is_flat
 from ._forking import get_unqueued_time
 from ._pickling import definition_names
+from ._reduction import is_exact_array
 from ._references import initial_objects
 from ._summaries import ResultSummarizer, Summary
-from ._tasks import dump_task, load_task
+from ._tasks import decode_with_references, dump_task, load_task
 from ._values import Maximum, Minimum
 
 SELECTION_DURATION_S = 0.03
@@ -27,6 +31,7 @@ TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much lat
 MIN_TASK_COUNT = 200
 MAX_PREFIX_TASK_COUNT = 2000
 VERIFIED_TASK_COUNT = 8  # Of each type. So is each later one whose number is a power of 2.
+PICKLED_NANS = [pickle.BINFLOAT + struct.pack(">d", number) for number in (math.nan, -math.nan)]
 
 Sample = bytes  # The pickled round, and the root of a subtree.
 Child = tuple[Any, list[Any]]  # A task, and its references to initial objects.
@@ -45,16 +50,20 @@ class SampleContext:
 
     def __init__(self, current_round: Any, add_child: Callable[[Any, bool], None]) -> None:
         self.round, self.add_child = current_round, add_child
+        self.keys: set[str] | None = None  # Those of the children, if they are collected.
         self.summarizer = ResultSummarizer()
 
     def spawn(self, task: Any, /) -> None:
         self.add_child(task, False)
 
     def spawn_unique(self, key: Any, task: Any) -> None:
+        if self.keys is not None:
+            with contextlib.suppress(TypeError, ValueError):  # The job reports an invalid key.
+                self.keys.add(_native.format_value(key))
         self.add_child(task, True)
 
     def spawn_if_better(self, key: Any, cost: float, task: Any) -> None:
-        self.add_child(task, True)
+        self.spawn_unique(key, task)
 
     def add(self, partial_result: Any, /) -> None:
         self.summarizer.add_result(partial_result)
@@ -87,9 +96,9 @@ class SubtreeSolver:
         worst_value = 2**63 - 1 if kind.endswith("-int") else math.inf
         self.threshold = -worst_value if self.is_maximized else worst_value
 
-    def make_root(self) -> Any:
+    def make_root(self, is_copied: bool = True) -> Any:
         if self.kind != "rounds":
-            return self.methods["make_root"]()
+            return self.methods["make_root" if is_copied else "make_uncopied_root"]()
         self.context.round = self.methods["set_up"](self.context)
         return self.methods["make_root"](self.context.round)
 
@@ -121,7 +130,8 @@ class SubtreeSolver:
         elif self.kind == "fold" or self.visit_state(task):
             for child in self.make_children(task):
                 has_key = self.kind != "fold" and "get_key" in self.methods
-                self.add_child(child, has_key and self.methods["get_key"](child) is not None)
+                key = self.methods["get_key"](child) if has_key else None
+                self.context.spawn(child) if key is None else self.context.spawn_unique(key, child)
 
     def visit_state(self, state: Any) -> bool:
         """Return whether its children are needed."""
@@ -161,16 +171,29 @@ class TaskDescriber(Describer):
         )
 
 
-def verify_transfer(task: Any) -> None:
-    description, moved_description = (
-        TaskDescriber().describe_value(value, "task") for value in (task, load_task(dump_task(task)))
-    )
+def has_linked_arrays(values: Iterable[Any]) -> bool:
+    """Whether two of them are arrays with the same base, which their copies do not share."""
+    arrays = [value for value in values if is_exact_array(value) and value.flags.writeable]
+    return len({id(array if array.base is None else array.base) for array in arrays}) < len(arrays)
+
+
+def is_shared_by_identity(value: Any) -> bool:
+    """Whether `spawn` does not copy `value`, which is equal only to itself."""
+    return has_plain_identity(type(value)) and select_category(type(value)) is Category.FROZEN_INSTANCE
+
+
+def verify_transfer(task: Any) -> list[Any]:
+    """Return the objects in `task`."""
+    describer = TaskDescriber()
+    description = describer.describe_value(task, "task")
+    moved_description = TaskDescriber().describe_value(load_task(dump_task(task)), "task")
     if path := description.find_difference(moved_description.texts, is_exact_only=True):
         raise Refusal(
             f"a copy of the task {repr(task)[:200]} differs from it in `{path}`. Tasks are copied as by "
             "`pickle`, so correct `__reduce__`, `__getstate__` or `__setstate__` of that class. If the "
             "difference is harmless, pass compare_with_caller=False"
         )
+    return [value for _, value in describer.objects.values()]
 
 
 class Selection(NamedTuple):
@@ -179,6 +202,8 @@ class Selection(NamedTuple):
     duration_s: float
     has_mutable_tasks: bool
     has_changed_objects: bool
+    has_linked_arrays: bool
+    has_local_part: bool  # A task has a part whose identity only a steal ends, such as a NaN.
 
 
 class SubtreeSelector(SubtreeSolver):
@@ -189,7 +214,7 @@ class SubtreeSelector(SubtreeSolver):
         self.samples: list[Sample] = []
         self.failure_count = self.task_count = 0
         self.task_counts: collections.Counter[Any] = collections.Counter()  # By the types of the parts.
-        self.has_mutable_tasks = False
+        self.has_mutable_tasks = self.has_linked_arrays = self.has_local_part = False
         self.deadline = get_unqueued_time() + 0.9 * TIMEOUT_S
         self.restart_clock()
 
@@ -211,7 +236,9 @@ class SubtreeSelector(SubtreeSolver):
             parts = task if isinstance(task, tuple) else getattr(task, "__dict__", {}).values()
             self.task_counts[key := (type(task), frozenset(map(type, parts)))] += 1
             if self.task_counts[key] <= VERIFIED_TASK_COUNT or self.task_counts[key].bit_count() == 1:
-                verify_transfer(task)
+                parts = verify_transfer(task)
+                self.has_linked_arrays |= has_linked_arrays(parts)
+                self.has_local_part |= any(map(is_shared_by_identity, parts))
 
     def solve_subtree(self, task: Any) -> Any:
         summarizer = self.context.summarizer
@@ -222,6 +249,7 @@ class SubtreeSelector(SubtreeSolver):
             raise SelectionEnded
         self.task_count += 1
         sample = dump_task((self.context.round, task))
+        self.has_local_part |= any(text in sample for text in PICKLED_NANS)
         sample_count, failure_count = len(self.samples), self.failure_count
         try:
             value = super().solve_subtree(task)
@@ -243,7 +271,7 @@ def select_samples(
     """Return the text of a refusal if the search needs one."""
     selector = SubtreeSelector(kind, methods)
     try:
-        selector.add_child(selector.make_root(), True)
+        selector.add_child(selector.make_root(is_copied=False), True)
         watch = make_watch()
         selector.restart_clock()
         with contextlib.suppress(SelectionEnded):
@@ -256,7 +284,13 @@ def select_samples(
         return describe_lost_result(change)
     has_changed_objects = bool(_native.list_changed_objects(list(initial_objects.objects.values())))
     return Selection(
-        selector.samples, selector.task_count, duration_s, selector.has_mutable_tasks, has_changed_objects
+        selector.samples,
+        selector.task_count,
+        duration_s,
+        selector.has_mutable_tasks,
+        has_changed_objects,
+        selector.has_linked_arrays,
+        selector.has_local_part,
     )
 
 
@@ -278,6 +312,7 @@ class Passing(enum.Enum):
     """How a child gets its task."""
 
     COPIED = enum.auto()  # As on a node.
+    MOVED = enum.auto()  # As after a steal, which also replaces the immutable parts.
     SHARED = enum.auto()  # It gets the parent's object, after the parent has ended.
     RECURSIVE = enum.auto()  # It gets the parent's object, and runs at once.
 
@@ -288,23 +323,27 @@ class PrefixSolver(SubtreeSolver):
     def __init__(self, kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> None:
         super().__init__(kind, methods, None)
         self.passing, self.remaining_count = passing, min(task_count, MAX_PREFIX_TASK_COUNT)
-        self.child_step, self.child_counts = 1, list[int]()
+        self.child_step, self.child_count, self.omitted_count = 1, 0, 0
 
     def add_child(self, task: Any, is_keyed: bool) -> None:
+        self.child_count += 1
         if self.passing is Passing.RECURSIVE:
             self.solve_subtree(task)
+        elif self.passing is Passing.MOVED:
+            self.children.append(decode_with_references(dump_task(task)))
         else:
             self.children.append(_native.copy_task(task) if self.passing is Passing.COPIED else (task, []))
 
     def solve_subtree(self, task: Any) -> None:
-        if self.remaining_count > 0:
+        if self.remaining_count == 0:
+            self.omitted_count += 1
+        else:
             self.remaining_count -= 1
             children: list[Child] = []
             self.children = children
             if self.kind == "fold":
                 self.context.add(self.methods["get_initial_value"](task))
             self.expand_task(task)
-            self.child_counts.append(len(children))
             for child in children[:: self.child_step]:
                 self.solve_subtree(_native.restore_task(*child))
 
@@ -314,8 +353,9 @@ class PrefixSolver(SubtreeSolver):
 
     def solve_from_root(self) -> list[Summary]:
         sys.setrecursionlimit(max(sys.getrecursionlimit(), 10 * MAX_PREFIX_TASK_COUNT))
-        self.solve_subtree(self.make_root())
-        return [self.context.summarizer.finish_summary()]
+        self.solve_subtree(self.make_root(self.passing in (Passing.COPIED, Passing.MOVED)))
+        # Two different trees may have the same sum over their first tasks, as when each adds 1.
+        return [self.context.summarizer.finish_summary() | {"omitted_task_count": (self.omitted_count, 0)}]
 
 
 def solve_prefix(kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> list[Summary]:
@@ -323,8 +363,9 @@ def solve_prefix(kind: str, methods: dict[str, Any], passing: Passing, task_coun
 
 
 def solve_other_end(kind: str, methods: dict[str, Any], task_count: int) -> list[Summary]:
-    """Take the children in the opposite order of the selection. The summary also counts them."""
+    """Take the children in the opposite order of the selection. The summary counts them and their keys."""
     solver = PrefixSolver(kind, methods, Passing.COPIED, task_count)
     solver.child_step = 1 if solver.is_reversed else -1
+    solver.context.keys = keys = set[str]()
     (summary,) = solver.solve_from_root()
-    return [summary | {"child_count": (sum(solver.child_counts), 0)}]
+    return [summary | {"child_count": (solver.child_count, 0), "distinct_key_count": (len(keys), 0)}]

@@ -35,7 +35,6 @@ class TaskMonitor:
 
     def select_search(self, search: Any, method_names: tuple[str, ...]) -> None:
         if self.caller_names is not None:
-            self.check_search()
             self.search, self.method_names = search, method_names
             self.watch = watch_results(search, method_names, self.caller_names)
 

@@ -11,6 +11,7 @@ from typing import Any
 from ._comparability import has_known_equality, has_known_order
 from ._job_definitions import find_job_definition, get_job_class_name, is_job_of_format_1
 from ._pickling import find_definition
+from ._reduction import get_type_traits, list_attributes, set_attributes
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
 EXACT_FORM = 0
@@ -20,6 +21,7 @@ JSON_FORM = 3
 RESULT_KEY_FORM = 4
 SET_KIND = 2
 DICT_KIND = 3
+MAX_ATTRIBUTE_DEPTH = 8
 
 
 class Minimum:
@@ -108,9 +110,8 @@ def reduce_instance(value: Any, form: int) -> tuple[Any, ...]:
     if isinstance(value, collections.OrderedDict) and form != JSON_FORM:
         return "ordered_dict", list(map(list, value.items()))
     # Keys are compared by their encodings, and those that a job of format 1 has saved include the zeros.
-    is_counter = isinstance(value, collections.Counter) and not is_job_of_format_1()
-    if is_counter and form in (KEY_FORM, RESULT_KEY_FORM):
-        return None, {key: count for key, count in value.items() if count != 0}
+    if isinstance(value, collections.Counter) and form in (KEY_FORM, RESULT_KEY_FORM):
+        return None, {key: count for key, count in value.items() if count != 0 or is_job_of_format_1()}
     for base, convert in BASE_CONVERTERS.items():
         if isinstance(value, base):
             is_restorable = isinstance(value, enum.Enum) or hasattr(value, "_make")
@@ -149,7 +150,33 @@ def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
         return None, {field.name: getattr(instance, field.name) for field in fields}
     compared_values = [getattr(instance, field.name) for field in fields if field.compare]
     other_values = [getattr(instance, field.name) for field in fields if not field.compare]
-    return "dataclass", [*get_job_class_name(type(instance)), *compared_values], other_values
+    reduction = "dataclass", [*get_job_class_name(type(instance)), *compared_values], other_values
+    attributes = {} if form == KEY_FORM else select_extra_attributes(instance, fields)
+    return (*reduction, attributes) if attributes else reduction
+
+
+def is_plain_data(value: Any, depth: int = MAX_ATTRIBUTE_DEPTH) -> bool:
+    """Whether every form accepts `value`."""
+    if type(value) in (tuple, list, set, frozenset, dict):
+        parts = value.items() if type(value) is dict else value
+        return depth > 0 and all(is_plain_data(part, depth - 1) for part in parts)
+    if is_plain_array(value) or is_numpy_instance(value, "generic"):
+        return has_builtin_elements(value) and bool((value == value).all())
+    return type(value) in (type(None), bool, int, float, complex, str, bytes) and bool(value == value)
+
+
+def select_extra_attributes(instance: Any, fields: tuple[dataclasses.Field[Any], ...]) -> dict[str, Any]:
+    """Return those that are no fields. One such as a parent or a model is omitted, so its use raises."""
+    kind, attributes = type(instance), list_attributes(instance)
+    names = attributes.keys() - {field.name for field in fields} - get_type_traits(kind).cached_names
+    selected = {name: attributes[name] for name in names if is_plain_data(attributes[name])}
+    for name in sorted(names - selected.keys()):
+        if getattr(kind, name, None) is not None and name not in get_type_traits(kind).slots:
+            raise TypeError(
+                f"a result cannot contain `{kind.__name__}.{name}`, and would have the value of the class "
+                "instead; make it a field, or a number, a string, an array or a built-in container of those"
+            )
+    return selected
 
 
 def reduce_number(number: Any, form: int) -> tuple[Any, ...]:
@@ -178,7 +205,9 @@ def make_default(field: dataclasses.Field[Any]) -> Any:
     return None if field.default is dataclasses.MISSING else field.default
 
 
-def restore_dataclass(identity: list[Any], other_values: list[Any] | None = None) -> Any:
+def restore_dataclass(
+    identity: list[Any], other_values: list[Any] | None = None, attributes: dict[str, Any] | None = None
+) -> Any:
     """A key, such as the owner of a claim, lacks the values of the fields that are not compared."""
     instance = object.__new__(find_job_definition(*identity[:2]))
     fields = sorted(dataclasses.fields(instance), key=lambda field: not field.compare)
@@ -186,6 +215,7 @@ def restore_dataclass(identity: list[Any], other_values: list[Any] | None = None
         other_values = [make_default(field) for field in fields if not field.compare]
     for field, value in zip(fields, identity[2:] + other_values, strict=True):
         object.__setattr__(instance, field.name, freeze_key(value) if instance.__hash__ else value)
+    set_attributes(instance, (attributes or {}).items())
     return instance
 
 

@@ -9,12 +9,16 @@ from typing import Any
 caches: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
+def discard_workers() -> None:
+    for cache in caches:
+        cache.cache_clear()
+
+
 def cache_worker(make_worker: Callable[[], Any]) -> Callable[[], Any]:
     """A process has one worker at a time, since `make_worker` may configure a library for its own search."""
 
     def replace_worker() -> Any:
-        for other_cache in caches:
-            other_cache.cache_clear()
+        discard_workers()
         return make_worker()
 
     cache = functools.cache(replace_worker)

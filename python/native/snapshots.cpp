@@ -22,6 +22,11 @@ py::list& get_copied_objects() {
   return objects;
 }
 
+std::vector<Snapshot*>& get_held_snapshots() {
+  static std::vector<Snapshot*> snapshots;
+  return snapshots;
+}
+
 std::uint64_t make_check_number() {
   static std::uint64_t check_count = 0;
   return ++check_count;
@@ -164,10 +169,24 @@ bool has_same_state(PyObject* object, const Snapshot& snapshot, int depth) {
   }
 }
 
+/// Whether the immutable `object` or one of its parts is equal only to itself.
+bool has_identity_part(PyObject* object) {
+  if (object == nullptr || is_scalar(object)) {
+    return false;
+  }
+  const Layout& layout = get_layout(object);
+  Parts parts;
+  append_parts(object, layout, parts);
+  return layout.has_plain_identity ||
+         std::ranges::any_of(parts, [](const py::object& part) { return has_identity_part(part.ptr()); });
+}
+
 /// A library's object in a cached value is a resource of its process, such as a solver.
 bool needs_snapshot(PyObject* part, bool is_cached) {
-  return !is_immutable(part) &&
-         (!is_cached || get_layout(part).has_exact_reduction || find_snapshot(part) != nullptr);
+  if (is_immutable(part)) {
+    return is_cached && has_identity_part(part);
+  }
+  return !is_cached || get_layout(part).has_exact_reduction || find_snapshot(part) != nullptr;
 }
 
 /// Returns the new snapshots, of `objects` and of their parts.
@@ -268,6 +287,21 @@ py::list take_copied_objects() {
   return std::exchange(get_copied_objects(), py::list());
 }
 
+void record_holding(Snapshot& snapshot) {
+  if (!std::exchange(snapshot.is_held, true)) {
+    get_held_snapshots().push_back(&snapshot);
+  }
+}
+
+py::list take_held_objects() {
+  py::list objects;
+  for (Snapshot* snapshot : std::exchange(get_held_snapshots(), {})) {
+    snapshot->is_held = false;
+    objects.append(snapshot->object);
+  }
+  return objects;
+}
+
 py::list list_holders(py::handle object) {
   py::list holders;
   if (const Snapshot* snapshot = find_snapshot(object.ptr())) {
@@ -310,8 +344,12 @@ py::list list_changed_objects(const py::list& roots, py::handle names) {
 
 py::list list_initial_parts(py::handle object, py::handle missing) {
   py::list parts;
-  for (const py::object& part : get_snapshots().at(object.ptr()).parts) {
+  const Snapshot& snapshot = get_snapshots().at(object.ptr());
+  for (const py::object& part : snapshot.parts) {
     parts.append(part ? py::handle(part) : missing);
+  }
+  if (snapshot.array_copy) {
+    parts.append(snapshot.array_copy);
   }
   return parts;
 }

@@ -18,6 +18,7 @@ struct Snapshot {
   bool is_initial = false;  ///< Every process has the object, so a task can refer to it.
   bool is_cached = false;   ///< It belongs to the value of a `cached_property`, and only to this process.
   bool has_copy = false;    ///< A task has got a copy of it.
+  bool is_held = false;     ///< A task has got the object itself since take_held_objects().
   bool is_constant = true;  ///< Nothing that it reaches can change.
   bool is_changed = false;  ///< Something that it reaches had changed in the check with `check_number`.
   std::uint64_t check_number = 0;
@@ -38,6 +39,12 @@ void record_copy(Snapshot& snapshot);
 /// Returns the objects that record_copy() has got for the first time since the previous call.
 py::list take_copied_objects();
 
+/// Notes that a task is about to get the object itself, and so can change it.
+void record_holding(Snapshot& snapshot);
+
+/// Returns the objects that record_holding() has got since the previous call.
+py::list take_held_objects();
+
 /// Returns the objects that held `object` as a part when their snapshots were taken.
 py::list list_holders(py::handle object);
 
@@ -45,7 +52,8 @@ py::list list_holders(py::handle object);
 /// Unless `names` is None, it enters only the attributes in that set of an instance of the user's classes.
 py::list list_changed_objects(const py::list& roots, py::handle names);
 
-/// Returns the parts in the snapshot of `object`, with `missing` for an empty slot.
+/// Returns the parts in the snapshot of `object`, with `missing` for an empty slot. That of an array is its
+/// copy.
 py::list list_initial_parts(py::handle object, py::handle missing);
 
 /// Compares each object at most once, so no user code may run between its calls.

@@ -343,13 +343,16 @@ bool has_changed_reference(const TaskCopy& task) {
     return false;
   }
   ChangeCheck change_check;
+  bool is_changed = false;
   for (Py_ssize_t index = 0; index < PyList_GET_SIZE(task.references.ptr()); ++index) {
     Snapshot* const snapshot = find_snapshot(PyList_GET_ITEM(task.references.ptr(), index));
     if (snapshot != nullptr && change_check.is_changed(*snapshot)) {
-      return true;
+      is_changed = true;
+    } else if (snapshot != nullptr) {
+      record_holding(*snapshot);
     }
   }
-  return false;
+  return is_changed;
 }
 
 py::object restore_task(const TaskCopy& task) {
@@ -365,6 +368,7 @@ void define_task_copies(py::module_& module) {
   module.def("take_snapshots", take_snapshots);
   module.def("add_cached_value", add_cached_value);
   module.def("take_copied_objects", take_copied_objects);
+  module.def("take_held_objects", take_held_objects);
   module.def("list_holders", list_holders);
   module.def("list_changed_objects", list_changed_objects, py::arg("roots"), py::arg("names") = py::none());
   module.def("list_initial_parts", list_initial_parts);

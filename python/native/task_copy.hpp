@@ -14,7 +14,7 @@ struct TaskCopy {
 /// Shares the immutable parts and the unchanged initial objects, and copies the rest.
 TaskCopy copy_task(py::handle task);
 
-/// Whether an object of its `references` differs from its initial state.
+/// Whether an object of its `references` differs from its initial state. It records the others as held.
 bool has_changed_reference(const TaskCopy& task);
 
 /// Returns the task to run. If an object of its `references` has changed, that has a copy of its initial

@@ -187,6 +187,23 @@ def test_exception_with_its_own_parameters_reaches_the_caller(error_type, argume
     assert (str(raised.value), vars(raised.value)) == (str(expected), vars(expected))
 
 
+class SlottedError(Exception):
+    __slots__ = ["first", "second"]
+
+    def __init__(self, first, second):
+        super().__init__(f"sites {first} and {second} overlap")
+        self.first, self.second = first, second
+
+
+def test_exception_with_slots_and_its_own_parameters_reaches_the_caller():
+    def raise_error(_, context):
+        raise SlottedError(1, 2)
+
+    with pytest.raises(SlottedError, match="^sites 1 and 2 overlap$") as raised:
+        lifeline.run(Calls(raise_error), workers=1, compare_with_caller=False)
+    assert (raised.value.first, raised.value.second) == (1, 2)
+
+
 def test_exception_with_slots_reaches_the_caller():
     def sum_missing_axis(*arguments):
         numpy.zeros(3).sum(axis=2)

@@ -171,6 +171,31 @@ def test_items_and_witnesses_keep_their_types():
     assert [type(key) for key in result["spins"]] == [Spin] and result["sum"] == 0.5
 
 
+@dataclasses.dataclass
+class Configuration:
+    spins: tuple
+    energy = 0.0
+
+    def __post_init__(self):
+        self.moments, self.model = numpy.array(self.spins), object()
+
+
+def add_configuration(energy, context):
+    configuration = Configuration((1, -1))
+    configuration.energy = energy
+    context.add(lifeline.Minimum((0, configuration)))
+
+
+def test_dataclass_keeps_the_attributes_that_are_no_fields():
+    _, witness = lifeline.run(Calls(add_configuration, [-6.0]), workers=1).result
+    assert (witness.energy, witness.moments.tolist(), hasattr(witness, "model")) == (-6.0, [1, -1], False)
+
+
+def test_attribute_that_would_return_with_the_value_of_its_class_is_refused():
+    with pytest.raises(TypeError, match="`Configuration.energy`"):
+        lifeline.run(Calls(add_configuration, [decimal.Decimal(6)]), workers=1)
+
+
 def test_table_returns_the_owner_of_a_claim():
     class Point(typing.NamedTuple):
         x: int

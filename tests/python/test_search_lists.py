@@ -1,10 +1,12 @@
 """A list of searches is one job with `--instances`."""
 
+import collections
 import json
 import math
 import os
 import time
 
+import numpy
 import pytest
 
 import lifeline
@@ -131,3 +133,48 @@ def test_tasks_have_the_settings_of_their_own_make_worker():
     weights = range(1, 25)
     instances = lifeline.run(list(map(ConfiguredLeaves, weights)), nodes=2, workers=3).result.instances
     assert [instance.result for instance in instances] == [256 * weight for weight in weights]
+
+
+class Spins:
+    def __init__(self, count):
+        self.values = [1] * count
+
+
+class Flips(lifeline.Search):
+    """Sums the magnetization over all ways to flip up to `flip_count` spins. Its tasks undo no flip."""
+
+    def __init__(self, start, flip_count):
+        self.start, self.flip_count = start, flip_count
+
+    def make_root(self):
+        return self.start, 0, self.flip_count
+
+    def execute(self, task, context):
+        holder, site, flip_count = task
+        spins = holder.values if isinstance(holder, Spins) else holder
+        if site == 6:
+            return context.add(int(sum(spins[index] for index in range(6))))
+        context.spawn((holder, site + 1, flip_count))
+        if flip_count:
+            spins[site] *= -1
+            if isinstance(holder, Spins):
+                holder.values = list(spins)
+            context.spawn((holder, site + 1, flip_count - 1))
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        [1] * 6,
+        dict.fromkeys(range(6), 1),
+        numpy.ones(6),
+        Spins(6),
+        collections.deque([1] * 6),
+        collections.Counter(range(6)),
+        collections.defaultdict(int, dict.fromkeys(range(6), 1)),
+    ],
+    ids=lambda start: type(start).__name__,
+)
+def test_instances_may_share_a_root_that_their_tasks_change(start):
+    instances = lifeline.run([Flips(start, count) for count in (1, 2, 3, 1)], workers=1).result.instances
+    assert [instance.result for instance in instances] == [30, 60, 60, 30]

@@ -1,8 +1,8 @@
 """`spawn` and `yield` take a task by value, so the result is that of the plain recursion on any workers."""
 
 import collections
-import copy
 import contextlib
+import copy
 import dataclasses
 import functools
 import sys

@@ -1,0 +1,26 @@
+# Changes inside the objects of libraries by `make_root`
+
+## Problem
+
+`make_root` and `find_initial_solution` run in one worker, so a change of the search refuses the job. But reads in NetworkX, SciPy, pymatgen and ASE fill caches, and all four scripts of a tester were refused.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Accept changes of private attributes | `add_edge` changes only `_adj`, and SciPy's read sorts the public `indices`. |
+| Compare with `==` | A graph has none, and that of a structure ignores the order of its sites. |
+| Accept a call whose result is used | `converged = optimizer.run()` would give a wrong answer. |
+| Always repeat both methods in each worker | A heuristic of minutes would delay every joiner. |
+| **Repeat them if a fork of the caller sees such a change** | Chosen. A cache and a real change are then both right. |
+
+Two forks with different random seeds must make the same change, since the workers would otherwise differ. The names are in the job's definition, because a later call may not repeat the probe.
+
+**A wrong guess** was that each method's own changes suffice. The check ignores an object that has changed before, so a second `add_edge` gave 16 for 24. The probe now describes all changed objects after each method.
+
+## Cost and limits
+
+A search with an object of a library takes one or two more forks at its start, of at most 2 s each. Set-up code cannot be repeated, since it has effects on shared objects. Nor can the roots of a list,
+whose instances may share the object. Both are still refused, and the message names the remedy.
