@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Table reads at memory speed](table-reads.md)
 - [Batches of table calls in a large job](table-batches.md)
 - [A slow shard is not a silent one](slow-shards.md)
+- [Copies on nodes without spare CPU time](overloaded-copies.md)
 - [A node's cache, and remembered table entries](node-cache.md)
 - [Releasing constants](constant-collection.md)
 - [Type ids](type-ids.md)

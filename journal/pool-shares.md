@@ -12,7 +12,7 @@ made a closure 2.7 times slower. On 300 and 500 machines the slowest was the fir
 | Saturated for a second, while the median member is busy for at most 60% of the time | Its speed against the median, for 5 minutes | The others wait for it. |
 
 A speed is the node's traffic divided by its utilization. So the home of a busy object, which is saturated by more traffic, keeps its share; its successor would be saturated too. The coordinator collects the loads by a wave twice a second,
-and only while the pools hold 64 KiB for each member.
+and only while the job has keys, or its object shards hold 64 KiB for each member.
 
 **Measurements.** A table search with churn on 300 one-core machines, one run each. The second run also had the [packet budget](packet-budget.md), so the gain of the shares alone is not known.
 
@@ -34,4 +34,4 @@ Both runs preceded the changes to hedged reads and probes, and that static run d
 | Raise a share when the node's load falls | Its workers fill the time that the pools leave, so the load does not fall. |
 | Spare all seven voters | A majority of them answers in time anyway. |
 
-**Limits.** A slow link reduces no share. Neither does a slow CPU [while the partitions are small](bugs/small-partitions-hide-a-slow-node.md). Nothing changes while most members are busy, also if one is three times slower. Each reduction and restoration moves shards.
+**Limits.** A slow link reduces no share. Nothing changes while most members are busy, also if one is three times slower. Each reduction and restoration moves shards.

@@ -32,9 +32,18 @@ void IdlenessChecker::on_step(const Process& process) {
 // A long task causes no step.
 void IdlenessChecker::sample_cluster() {
   const std::vector<Process*>& processes = cluster_->get_live_processes();
+  if (processes.empty()) {
+    idle_start_time_ = cluster_->get_time();
+    return;
+  }
+  const View& view = cluster_->get_latest_view();
+  const bool is_key_pool_postponed =
+      std::exchange(last_node_id_, view.last_node_id) != view.last_node_id &&
+      cluster_->get_settings().workload.key_count > 0 &&
+      std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) == 0;
   if (const auto running = std::ranges::find_if(processes, has_running_worker); running != processes.end()) {
     on_step(**running);
-  } else if (processes.empty() || is_idleness_justified()) {
+  } else if (is_key_pool_postponed || is_idleness_justified()) {
     idle_start_time_ = cluster_->get_time();
   }
 }

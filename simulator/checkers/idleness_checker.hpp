@@ -9,7 +9,7 @@ namespace lifeline::detail::simulator {
 /// knowledge of the workload.
 ///
 /// The second starts anew while a fault is in effect, a member is dead, no member works, or the run waits for
-/// the disk.
+/// the disk. It also does with each join that postpones the creation of the key pool.
 class IdlenessChecker final : public Observer {
  public:
   IdlenessChecker(Cluster& cluster, const FaultBudget& budget);
@@ -22,6 +22,7 @@ class IdlenessChecker final : public Observer {
 
   Cluster* cluster_;
   const FaultBudget* budget_;
+  NodeId last_node_id_ = NodeId::none;
   Time idle_start_time_;  ///< The latest time at which a worker ran, or the idleness was justified.
 };
 

@@ -51,6 +51,8 @@ constexpr std::uint32_t initial_seed_fan_out = 10;
 /// Estimates of the time in which the initial nodes join.
 constexpr Duration join_duration_per_node = 6ms;
 constexpr Duration max_join_duration = 2s;
+/// Each running node accepts two monitors of machines without nodes in this time.
+constexpr Duration monitor_start_interval = 250ms;
 
 std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
   std::string command =
@@ -458,7 +460,12 @@ class Launcher {
       // Until the initial nodes have joined, only the first machine answers, and all monitors would load it.
       const Duration join_duration =
           std::min(settings_.node_count * join_duration_per_node, max_join_duration);
-      const Duration delay = start_time_ + join_duration - get_monotonic_time();
+      // Hundreds of machines may wait for the joins of a job that has a single node. Until their monitors
+      // start, `relay_` passes them a result.
+      const auto node_count = std::max<std::size_t>({established_instances_.size(), settings_.node_count, 1});
+      const auto rank = static_cast<Duration::rep>(settings_.machine->machine_index / (2 * node_count));
+      const Duration delay =
+          start_time_ + join_duration + (rank * monitor_start_interval) - get_monotonic_time();
       remote_end_promise_ = {};
       remote_end_ = remote_end_promise_.get_future();
       end_monitor_thread_ = start_end_monitor(make_job_location(), delay, settings_.node.join_timeout,

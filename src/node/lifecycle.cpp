@@ -21,6 +21,9 @@ constexpr Duration admission_timeout = std::chrono::seconds(1);
 
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
+/// The time that a leaver reserves for its exit, in round trips.
+constexpr int exit_round_trip_count = 64;
+
 constexpr const char* leave_snapshot_cause = "every node has left";
 constexpr const char* incomplete_handover_cause = "the handover was incomplete at the leave timeout";
 
@@ -326,21 +329,25 @@ Time Node::Lifecycle::poll_leave(MemberStack& member, Leave& leave) {
   const Time end_time = get_leave_end_time(leave);
   const Time deadline = leave.start_time + options_.leave_timeout;
   const Time overdue_time = leave.start_time + options_.leave_timeout / 5;
-  const Time probe_time = leave.start_time + options_.leave_timeout * 9 / 10;
+  const Duration min_margin = deadline - end_time;
   FailureDetector& detector = member.get_membership().get_detector();
   // R58: a silent node may be delaying the handover, and must be evicted well within the notice.
   if (now >= overdue_time) {
     detector.announce_overdue_leave(std::max(options_.leave_timeout / 3, JobSettings().lease));
   }
-  if (now >= handover_time && !std::exchange(leave.has_logged_delay, true)) {
+  if (now >= handover_time && leave.early_exit_time == never) {
     environment_.log_event("leave_delayed", describe_duties(view, member.get_context().get_self()));
+    // Long round trips show a lack of CPU time or bandwidth, which delays the probes and the exit too.
+    const Duration margin = exit_round_trip_count * detector.get_round_trip(member.get_context().get_self());
+    leave.early_exit_time = deadline - std::clamp(margin, min_margin, 3 * min_margin);
   }
+  const Time probe_time = leave.early_exit_time - min_margin;
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.
   if (now >= probe_time &&
       can_remove_node(view, member.get_context().get_self(),
                       [&](NodeId id) { return detector.confirm_node(id, probe_time); }) &&
-      now >= end_time) {
+      now >= leave.early_exit_time) {
     environment_.trace_branch("left_before_last_copy");
     finish_run(ExitReason::left, {});
     return never;
@@ -377,8 +384,8 @@ Time Node::Lifecycle::poll_leave(MemberStack& member, Leave& leave) {
   if (requests_ != previous_requests) {
     return now;
   }
-  if (now < probe_time) {
-    return probe_time;
+  if (now < leave.early_exit_time) {
+    return now < probe_time ? probe_time : leave.early_exit_time;
   }
   return now < end_time ? end_time : deadline;
 }

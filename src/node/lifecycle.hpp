@@ -37,7 +37,8 @@ class Node::Lifecycle {
   /// A notice holds in every state.
   struct Leave {
     Time start_time{};
-    bool has_logged_delay = false;
+    /// R52: when the leaver may exit before its copies end. Is set at three quarters of the notice.
+    Time early_exit_time = never;
   };
 
   /// These return null in the other states.

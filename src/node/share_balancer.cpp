@@ -14,7 +14,7 @@ constexpr Duration wave_interval = std::chrono::milliseconds(500);
 /// two moves of its share.
 constexpr Duration reduction_duration = std::chrono::minutes(5);
 
-/// Smaller pools, such as that of a single record, get no waves.
+/// Smaller pools of objects, such as that of a single record, get no waves.
 constexpr std::uint64_t min_pool_bytes_per_member = std::uint64_t{64} << 10U;
 
 }  // namespace
@@ -26,8 +26,10 @@ void ShareBalancer::on_view(const TreePosition& position) {
   for (const ShardConfig& shard : view.shards) {
     pool_bytes += shard.kind == ShardKind::tasks ? 0 : shard.memory_bytes + shard.request_bytes_per_second;
   }
+  // Keys cause traffic between all members at any size, and the view has no rate for their partitions.
+  const bool has_keys = std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0;
   has_large_pool_ = view.members.size() >= min_compared_member_count &&
-                    pool_bytes >= min_pool_bytes_per_member * view.members.size();
+                    (has_keys || pool_bytes >= min_pool_bytes_per_member * view.members.size());
   std::map<NodeId, Time> restoration_times;
   for (const Member& member : view.members) {
     if (member.pool_share < full_pool_share) {

@@ -102,8 +102,8 @@ std::uint64_t RequestStream::get_lowest_outstanding() const {
   return batch == batches_.end() ? 0 : batch->request.sequence;
 }
 
-Time RequestStream::poll(Time now, const Route& route, const StreamSettings& settings,
-                         RequestSender& sender) {
+Time RequestStream::poll(Time now, const Route& route, const StreamSettings& settings, RequestSender& sender,
+                         bool may_form_batch) {
   const Duration retry_interval = settings.lease / 16;
   const Duration stall_timeout = std::max(retry_interval, settings.tolerated_stall);
   const int max_idle_lease_count =
@@ -117,7 +117,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     probe_time_ = now + stall_timeout;
   }
   requeue_refused_calls(now, retry_interval);
-  while (!queue_.empty() && batches_.size() < max_batch_count && refused_calls_.empty() &&
+  while (may_form_batch && !queue_.empty() && batches_.size() < max_batch_count && refused_calls_.empty() &&
          route.range == range_) {
     form_batch(settings);
   }

@@ -84,8 +84,10 @@ class RequestStream {
   /// Removes the calls, none of which has taken effect, in order. Requires that there is no batch.
   std::vector<CallPointer> change_range(HashRange range);
 
-  /// Sends what is due, and returns the time of the next call.
-  Time poll(Time now, const Route& route, const StreamSettings& settings, RequestSender& sender);
+  /// Sends what is due, and returns the time of the next call. Unless `may_form_batch`, new calls stay
+  /// queued.
+  Time poll(Time now, const Route& route, const StreamSettings& settings, RequestSender& sender,
+            bool may_form_batch = true);
 
   /// Throws DecodeError.
   void on_reply(ObjectReply reply, const StreamSettings& settings, const ResultHandler& on_result);

@@ -128,8 +128,8 @@ bool HedgedReader::send_request(std::uint64_t request_id, const Lookup& lookup) 
   for (const CallPointer& call : lookup.calls) {
     request.names.push_back({call->key, call->type});
   }
-  // A leaver needs its link for its copies.
-  std::vector<NodeId> replicas = route.list_replicas();
+  // A leaver needs its link for its copies, and so does the only replica, which has the calls already.
+  std::vector<NodeId> replicas = route.backups.empty() ? std::vector<NodeId>() : route.list_replicas();
   std::erase_if(replicas, [this](NodeId id) { return context_.get_view().find_member(id)->is_leaving; });
   for (const NodeId replica : replicas | std::views::take(hedged_replica_count)) {
     lookup.is_relayed ? messenger_.send_indirectly(replica, request) : messenger_.send(replica, request);

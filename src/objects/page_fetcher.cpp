@@ -84,6 +84,10 @@ void PageFetcher::on_remote_hit(const Call& call, std::size_t entry_size, NodeId
     demands_.clear();
   }
   const Route& route = routes_.routes[*shard_index];
+  // R53: the copies of a shard with one replica precede its pages, which every member would fetch.
+  if (route.backups.empty() && !context_.get_view().get_shard(route.shard).learners.empty()) {
+    return;
+  }
   const Time now = context_.get_time();
   const TableId table{call.key.group, call.type};
   Demand& demand = demands_[table];

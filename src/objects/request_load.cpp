@@ -99,8 +99,7 @@ void RequestLoad::on_reply(const ObjectReply& reply) {
 }
 
 Duration RequestLoad::get_tolerated_stall() const {
-  return context_.uses_group_commit() ? std::min(stall_factor * mean_stall_, context_.get_settings().lease)
-                                      : Duration{};
+  return std::min(stall_factor * mean_stall_, context_.get_settings().lease);
 }
 
 }  // namespace lifeline::detail

@@ -8,7 +8,8 @@
 namespace lifeline::detail {
 
 /// Adapts a member's requests to their load in a large job, where they reach hundreds of primaries and each
-/// has few calls (journal/table-batches.md, journal/slow-shards.md). It has no effect in a smaller job.
+/// has few calls (journal/table-batches.md, journal/slow-shards.md). A smaller job uses only
+/// get_tolerated_stall().
 class RequestLoad {
  public:
   RequestLoad(MemberContext& context, const CallRouter& router) : context_(context), router_(router) {}

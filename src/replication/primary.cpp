@@ -14,6 +14,10 @@ constexpr Duration max_group_commit_interval = std::chrono::milliseconds(20);
 /// founder of a pool, share that sum.
 constexpr Duration throttled_time_per_byte = std::chrono::microseconds(32);
 constexpr std::size_t usual_replica_count = 12;
+/// That rate can saturate a slow node, so it is divided by the number of these intervals for which the
+/// throttle has lasted, up to `max_throttle_divisor`.
+constexpr Duration throttle_step_interval = std::chrono::milliseconds(500);
+constexpr Duration::rep max_throttle_divisor = 16;
 /// Requests within this time at that rate are not delayed.
 constexpr Duration throttled_burst_time = std::chrono::milliseconds(100);
 
@@ -136,10 +140,16 @@ void Primary::count_request(std::size_t byte_count) {
 
 Duration Primary::get_throttled_time(std::size_t byte_count) const {
   const std::size_t shard_count = std::max<std::size_t>(throttled_shard_count_, usual_replica_count);
-  return static_cast<Duration::rep>(byte_count * shard_count / usual_replica_count) * throttled_time_per_byte;
+  const Duration::rep divisor = std::clamp<Duration::rep>(
+      (context_.get_time() - throttle_start_time_) / throttle_step_interval, 1, max_throttle_divisor);
+  return static_cast<Duration::rep>(byte_count * shard_count / usual_replica_count) * divisor *
+         throttled_time_per_byte;
 }
 
 void Primary::set_throttled(std::size_t shard_count) {
+  if (!is_throttled()) {
+    throttle_start_time_ = context_.get_time();
+  }
   if (std::exchange(throttled_shard_count_, shard_count) > 0 && shard_count == 0) {
     throttle_time_ = {};
     context_.wake_at(context_.get_time());
@@ -177,8 +187,10 @@ bool Primary::is_copying() const {
 }
 
 std::size_t Primary::count_unfinished_copies() const {
-  return static_cast<std::size_t>(std::ranges::count_if(followers_, [](const auto& entry) {
-    return !entry.second.is_counted && (!entry.second.is_started || entry.second.copy);
+  return static_cast<std::size_t>(std::ranges::count_if(followers_, [this](const auto& entry) {
+    const auto& [node, follower] = entry;
+    return !follower.is_counted && (!follower.is_started || follower.copy) &&
+           !messenger_.get_flow_control().is_silent(node);
   }));
 }
 
@@ -300,12 +312,15 @@ void Primary::request_logs() {
 
 // The owner comes first, because it takes over the shard's requests and further copies.
 void Primary::start_copies(std::size_t max_copy_count) {
-  auto copy_count = static_cast<std::size_t>(
-      std::ranges::count_if(followers_, [](const auto& entry) { return entry.second.copy.has_value(); }));
+  const FlowControl& flow_control = messenger_.get_flow_control();
+  auto copy_count = static_cast<std::size_t>(std::ranges::count_if(followers_, [&](const auto& entry) {
+    return entry.second.copy && !flow_control.is_silent(entry.first);
+  }));
   for (const bool is_owner : {true, false}) {
     for (const Learner& config : config_.learners) {
       Follower& learner = followers_.at(config.node);
-      if ((config.node == config_.owner) == is_owner && !learner.is_started && copy_count < max_copy_count) {
+      if ((config.node == config_.owner) == is_owner && !learner.is_started && copy_count < max_copy_count &&
+          !flow_control.is_silent(config.node)) {
         ++copy_count;
         learner.is_started = true;
         learner.copy_index = replica_.get_last_index();

@@ -46,8 +46,9 @@ class Primary {
   /// callbacks or operations are pending, or it is throttled and has exceeded its rate.
   [[nodiscard]] bool is_congested() const;
 
-  /// R53: a throttled shard shares a node with an urgent copy, and accepts requests only at a low byte rate.
-  /// It shares that rate with the others of `shard_count` throttled shards. A count of 0 ends the throttle.
+  /// R53: a throttled shard shares a node with an urgent copy, and accepts requests only at a low and falling
+  /// byte rate. It shares that rate with the others of `shard_count` throttled shards. A count of 0 ends the
+  /// throttle.
   void set_throttled(std::size_t shard_count);
   [[nodiscard]] bool is_throttled() const { return throttled_shard_count_ > 0; }
   /// Lets a throttled shard accept its share of `byte_count` further bytes.
@@ -63,7 +64,8 @@ class Primary {
   [[nodiscard]] const ShardConfig& get_config() const { return config_; }
   [[nodiscard]] Replica& get_replica() const { return replica_; }
   [[nodiscard]] bool is_copying() const;
-  /// Counts the learners whose copies are running or have not started.
+  /// Counts the learners whose copies are running or have not started. The copy to a silent learner uses no
+  /// bandwidth, so it counts neither here nor toward the `max_copy_count` of poll().
   [[nodiscard]] std::size_t count_unfinished_copies() const;
 
   void on_sync_reply(NodeId sender, SyncReply reply);
@@ -145,6 +147,7 @@ class Primary {
   bool is_serving_ = false;
   std::uint32_t throttled_shard_count_ = 0;
   Time throttle_time_{};  ///< When the throttled requests so far would have ended at the permitted rate.
+  Time throttle_start_time_{};
   Time sync_time_{};
   LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.
   LogIndex released_index_ = 0;        ///< Entries up to here are sent as soon as a follower's window allows.

@@ -1,6 +1,7 @@
-// R52: Large copies run in order of the staying replicas that precede them. At 95% of its notice, a leaver
-// exits if it has no vote or primary and each of its shards has a staying replica that has just answered.
-// Without it, second and third copies use the notice, and announced leaves lose a shard.
+// R52: Large copies run in order of the staying replicas that precede them. At 95% of its notice, or at down
+// to 85% under load, a leaver exits if it has no vote or primary and each of its shards has a staying replica
+// that has just answered. Without it, second and third copies use the notice, and announced leaves lose a
+// shard.
 //
 // R53: Requests, key flights and splits yield to priority copies. Object requests also yield at the sender of
 // any copy of a shard with fewer than two staying replicas, where they get an eighth of the copied bytes. On
@@ -9,8 +10,9 @@
 // job's own traffic makes a priority copy miss the notice.
 //
 // R59: A shard completes one move before it starts the next. While it has a learner or a leaving replica, it
-// keeps a staying owner and a staying primary, and sheds no replica. It is not split while a replica leaves.
-// Without it, moves for balance restart the copies that leavers wait for.
+// keeps a staying owner and a staying primary, and sheds no replica, except a small shard's learner that has
+// several times its share. It is not split while a replica leaves. Without it, moves for balance restart the
+// copies that leavers wait for.
 #include "topology/copy_order.hpp"
 
 #include <fmt/format.h>
@@ -29,6 +31,10 @@ constexpr std::uint64_t min_ordered_bytes = std::uint64_t{1} << 20U;
 bool has_large_copy(const ShardConfig& shard) {
   return !shard.learners.empty() && shard.memory_bytes >= min_ordered_bytes;
 }
+
+/// A sender may always have this much in priority copies. Each further round of them costs a view, which
+/// takes a second in an overloaded job.
+constexpr std::uint64_t min_concurrent_priority_bytes = std::uint64_t{8} << 20U;
 
 Epoch get_start_epoch(const ShardConfig& shard) {
   return std::ranges::min(shard.learners, {}, &Learner::since).since;
@@ -102,7 +108,8 @@ class CopyScheduler {
   bool is_busy(NodeId sender, const ShardConfig& shard) {
     const Link& link = links_[sender];
     return link.priority_copy_bytes > 0 &&
-           link.priority_copy_bytes + shard.memory_bytes > link.uncopied_priority_bytes / 4;
+           link.priority_copy_bytes + shard.memory_bytes >
+               std::max(link.uncopied_priority_bytes / 4, min_concurrent_priority_bytes);
   }
 
   /// Moves the best of the learners from `index` on to `index`: the oldest, or else the least busy.

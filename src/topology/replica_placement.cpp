@@ -23,6 +23,9 @@ using Selection = FailureDomains::Selection;
 /// the growth of shards causes few copies.
 constexpr double min_pressure_gain = 1.0 / 32;
 
+/// R59: the copy of a larger shard is never restarted for balance.
+constexpr std::uint64_t max_restarted_copy_bytes = std::uint64_t{8} << 20U;
+
 bool contains(const Selection& selection, const Candidate* candidate) {
   return std::ranges::find(selection, candidate) != selection.end();
 }
@@ -118,6 +121,32 @@ class TargetSelector {
         add_candidate(shard, others, replacement);
         target = std::move(others);
         return;
+      }
+    }
+  }
+
+  /// Replaces the learners of a small pool shard that have several times their share. The first joiners of a
+  /// growing job would otherwise receive all shards, and take over all primaries if the founder leaves.
+  void spread_learners(const ShardConfig& shard, Selection& target) {
+    constexpr std::uint64_t overload_factor = 4;
+    if (shard.kind == ShardKind::tasks || shard.memory_bytes > max_restarted_copy_bytes) {
+      return;
+    }
+    for (const Candidate*& holder : target) {
+      const std::uint64_t weight = LoadRanking::get_weight(shard);
+      if (holder->id == shard.owner || shard.has_replica(holder->id) ||
+          get_load(shard, holder) <= overload_factor * (get_load_limit(shard) + weight)) {
+        continue;
+      }
+      Selection others = target;
+      std::erase(others, holder);
+      const Candidate* replacement = find_next_member(shard, others);
+      if (replacement != nullptr && stays_well_spread(others, replacement) &&
+          get_usage(replacement).get_pressure(shard.memory_bytes) == 0 &&
+          overload_factor * (get_load(shard, replacement) + weight) <= get_load(shard, holder) &&
+          shares_[get_index(replacement)] == full_pool_share) {
+        change_load(std::exchange(holder, replacement), shard, -1);
+        change_load(replacement, shard, 1);
       }
     }
   }
@@ -557,6 +586,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       shard.is_pending = must_start_pending(shard, view, replica_count, requests.last_established_id);
     } else if (!shard.replicas.empty()) {
       selector.shed_load(shard, target);
+      selector.spread_learners(shard, target);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
       add_learners(shard, target, view.epoch);

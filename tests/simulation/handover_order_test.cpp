@@ -161,6 +161,41 @@ TEST_P(HandoverOrder, R52FounderSendsEachSmallShardOnceBeforeAnyTwice) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+// The paused joiner is the first learner of about half of the shards, which exceeds the concurrent copies.
+TEST_P(HandoverOrder, R52CopiesToAPausedLearnerDelayNoOtherCopy) {
+  get_settings().job.lease = 8s;
+  fill_table(1, 256);
+  const ProcessList joiners{&get_cluster().start_process(), &get_cluster().start_process()};
+  wait_until([&] { return get_view().members.size() == 3; });
+  get_faults().pause_processes({joiners.front()}, 7s);
+  wait_until(
+      [&] {
+        return std::ranges::all_of(get_view().shards, [&](const ShardConfig& shard) {
+          return shard.kind != ShardKind::objects || shard.has_replica(joiners.back()->get_id());
+        });
+      },
+      4s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(HandoverOrder, LearnersOfTheFirstJoinersMoveToLaterOnes) {
+  fill_table(1, 64);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 1s, true);
+  for (const std::size_t member_count : {3, 40}) {
+    while (get_cluster().get_live_processes().size() < member_count) {
+      get_cluster().start_process();
+    }
+    wait_until([&] { return get_view().members.size() == member_count; });
+  }
+  for (const Member& member : get_view().members) {
+    EXPECT_LE(std::ranges::count_if(
+                  get_view().shards,
+                  [&](const ShardConfig& shard) { return shard.find_learner(member.id) != nullptr; }),
+              shard_count / 2);
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 // One seed, because a run holds about 1 GB.
 INSTANTIATE_TEST_SUITE_P(Seeds, HandoverOrder, testing::Values(1));
 

@@ -1,5 +1,4 @@
 // The shares of the pools follow the measured speeds of the members.
-#include "../unit/known_issue.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -18,25 +17,12 @@ class PoolShare : public Scenario {
     start_nodes(8);
   }
 
-  /// Occupies the network thread of `process` for nine tenths of `duration`. Returns the maximum of
-  /// sum_pool_bytes() in that time.
-  std::uint64_t load_network_thread(const Process& process, Duration duration) {
-    std::uint64_t max_pool_bytes = 0;
+  /// Occupies the network thread of `process` for nine tenths of `duration`.
+  void load_network_thread(const Process& process, Duration duration) {
     for (Duration time{}; time < duration; time += 5ms) {
       get_cluster().get_network().add_cpu_work(process.get_endpoint(), 4500us);
       get_cluster().run_for(5ms);
-      max_pool_bytes = std::max(max_pool_bytes, sum_pool_bytes());
     }
-    return max_pool_bytes;
-  }
-
-  /// Returns the size of the pools according to the view, as ShareBalancer computes it.
-  std::uint64_t sum_pool_bytes() {
-    std::uint64_t pool_bytes = 0;
-    for (const ShardConfig& shard : get_view().shards) {
-      pool_bytes += shard.kind == ShardKind::tasks ? 0 : shard.memory_bytes + shard.request_bytes_per_second;
-    }
-    return pool_bytes;
   }
 
   std::ptrdiff_t count_partition_replicas(const Process& process) {
@@ -53,18 +39,13 @@ TEST_P(PoolShare, SaturatedMemberGivesUpMostOfItsPartitions) {
   const std::ptrdiff_t previous_count = count_partition_replicas(slow_process);
   ASSERT_GE(previous_count, 8);
   EXPECT_EQ(count_branch("pool_share_reduced"), 0);
-  const std::uint64_t max_pool_bytes = load_network_thread(slow_process, 3s);
+  load_network_thread(slow_process, 3s);
   ASSERT_FALSE(get_view().has_ended());
   const std::ptrdiff_t replica_count = count_partition_replicas(slow_process);
   const auto full_share_count = std::ranges::count(get_view().members, full_pool_share, &Member::pool_share);
   ASSERT_EQ(finish_run(), RunStatus::finished);
-  SCOPED_TRACE(testing::Message() << "replicas: " << replica_count << " of " << previous_count
-                                  << ", full shares: " << full_share_count
-                                  << ", max_pool_bytes: " << max_pool_bytes);
-  constexpr std::uint64_t min_measured_pool_bytes = 8 * (std::uint64_t{64} << 10U);
-  excuse_known_symptom(replica_count * 3 <= previous_count && full_share_count == 7,
-                       full_share_count == 8 && max_pool_bytes < min_measured_pool_bytes,
-                       "the view omits the sizes of partitions below 256 KiB, so no load is collected");
+  EXPECT_LE(replica_count * 3, previous_count);
+  EXPECT_EQ(full_share_count, 7);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PoolShare, get_scenario_seeds());

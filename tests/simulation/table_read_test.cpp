@@ -112,6 +112,61 @@ TEST_P(TableReads, OutdatedPagesOfAGrowingTableAreReplaced) {
   EXPECT_LT(count_remote_reads(get_reader()), entry_count / 10);
 }
 
+TEST_P(TableReads, R62JoinerCallsFewShardsOfTheFounderAtATime) {
+  constexpr std::uint32_t member_count = 16;
+  get_settings().workload.uses_objects = true;
+  get_settings().job.object_shard_count = 2 * member_count;
+  start_run(1, 60s);
+  fill_table();
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 1s, true);
+  while (get_cluster().get_live_processes().size() < member_count) {
+    get_cluster().start_process();
+  }
+  Process& joiner = *get_cluster().get_live_processes().back();
+  get_cluster().run_for(300ms);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::object_reply; }, 300ms,
+                true);
+  const auto shard_indices = std::make_shared<std::set<std::uint32_t>>();
+  get_cluster().get_network().add_interceptor(
+      [shard_indices, source = joiner.get_endpoint()](Packet& packet) {
+        if (const auto request = read_message<ObjectRequest>(packet); request && packet.source == source) {
+          shard_indices->insert(request->shard_index);
+        }
+      });
+  std::vector<CallPointer> calls;
+  for (std::uint64_t key = 0; key < 256; ++key) {
+    calls.push_back(start_call(joiner, key));
+  }
+  get_cluster().run_for(250ms);
+  EXPECT_THAT(shard_indices->size(), testing::AllOf(testing::Ge(1U), testing::Le(5U)));
+  for (std::uint64_t key = 0; key < calls.size(); ++key) {
+    EXPECT_EQ(wait_for_entry(calls[key]), make_value(key));
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(TableReads, SteadilySlowRepliesCauseNoProbesOrHedgesInASmallJob) {
+  start_table_run(6);
+  Process& caller = get_reader();
+  const auto extra_request_count = std::make_shared<int>();
+  get_cluster().get_network().add_interceptor(
+      [extra_request_count, endpoint = caller.get_endpoint()](Packet& packet) {
+        if (packet.destination == endpoint && packet.get_type() == MessageType::object_reply) {
+          packet.extra_delay = 150ms;
+        }
+        const auto request = read_message<ObjectRequest>(packet);
+        if (packet.source == endpoint && (packet.get_type() == MessageType::entry_request ||
+                                          (request && request->kind == ObjectRequest::Kind::probe))) {
+          ++*extra_request_count;
+        }
+      });
+  for (std::uint64_t key = 0; key < 160; ++key) {
+    *extra_request_count = key < 140 ? 0 : *extra_request_count;
+    wait_for_entry(start_call(caller, key, Opcode::get_or_insert, make_value(key)));
+  }
+  EXPECT_EQ(*extra_request_count, 0);
+}
+
 TEST_P(TableReads, R280PausedReplicaDelaysNoHit) {
   start_table_run();
   fill_table();
