@@ -97,9 +97,12 @@ class ObjectStore {
   /// remains, the task that stored the value was rolled back (R28).
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
-  /// Whether a value is provisional. After erase_marks(), a read of one is no error. Cached bounds go on
-  /// ignoring it, because the result of its task may be discarded.
-  [[nodiscard]] bool has_marks() const { return has_objects(mark_group); }
+  /// Whether erase_marks() would change anything.
+  [[nodiscard]] bool has_marks() const {
+    return has_objects(mark_group) || has_objects(provisional_read_group);
+  }
+  /// Ends a finished round, whose reads are no error. The provisional value of a record stays provisional for
+  /// later rounds, because the result of its task may be discarded.
   void erase_marks();
 
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.

@@ -17,7 +17,7 @@ std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& addre
 
 CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
   const std::optional<ProvisionalMark> mark = key.group == 0 ? find_mark(key.address) : std::nullopt;
-  if (!mark || mark->proposer == abandoned_proposer) {
+  if (!mark) {
     return CallStatus::ok;
   }
   return mark->proposer == version_1_proposer ? CallStatus::version_1_provisional
@@ -41,13 +41,19 @@ void ObjectStore::erase_mark(const ObjectAddress& address) {
 }
 
 void ObjectStore::erase_marks() {
-  std::vector<ObjectAddress> addresses;
-  if (has_marks()) {
-    groups_.at(mark_group).visit_objects([&](const StoredObject& mark) {
-      addresses.push_back({.id_high = mark.id_high, .id_low = mark.id_low});
-    });
+  const auto list_addresses = [this](std::uint64_t group) {
+    std::vector<ObjectAddress> addresses;
+    if (has_objects(group)) {
+      groups_.at(group).visit_objects([&](const StoredObject& object) {
+        addresses.push_back({.id_high = object.id_high, .id_low = object.id_low});
+      });
+    }
+    return addresses;
+  };
+  for (const ObjectAddress& address : list_addresses(provisional_read_group)) {
+    remove_object({.address = address, .group = provisional_read_group});
   }
-  for (const ObjectAddress& address : addresses) {
+  for (const ObjectAddress& address : list_addresses(mark_group)) {
     ProvisionalMark mark = find_mark(address).value();
     erase_mark(address);
     if (is_record_type(resolve_layout_id(find_object({.address = address}).value().type))) {
@@ -156,7 +162,8 @@ std::optional<std::string> ObjectStore::describe_provisional_read() const {
   BytesView name;
   group->second.visit_objects([&](const StoredObject& read) { name = read.state; });
   return fmt::format(
-      "rolled_back_update_read: a task was rolled back after it had updated {}, and no repeated task stored "
+      "rolled_back_update_read: a task was rolled back, by a fault or by `finish`, after it had updated {}, "
+      "and no repeated task stored "
       "that value again, although tasks have read it. If they pruned by it, the result lacks a part of the "
       "search. Prune by `get_cached_bound` of a record, or remove duplicates with `claim` of a Table. If the "
       "result does not depend on which task stored a value, use `read_uncommitted`",

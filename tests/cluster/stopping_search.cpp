@@ -57,7 +57,7 @@ struct StoppingSearch {
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add(
         "mode",
-        "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, restart, "
+        "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, read-after-finish, restart, "
         "restart-with-count, restart-with-sibling, restart-with-count-and-sibling or double-register",
         mode);
     arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
@@ -80,6 +80,8 @@ struct StoppingSearch {
       run_chain_task(task, context);
     } else if (mode == "finish-after-keys") {
       run_keyed_task(task, context);
+    } else if (mode == "read-after-finish") {
+      run_record_task(task, context);
     } else if (mode == "input-steps") {
       store_inputs(task, context);
     } else if (mode == "double-register") {  // For clients that need this type in the job's program.
@@ -148,6 +150,23 @@ struct StoppingSearch {
     } else {
       context.add(1);
       context.spawn({task.begin + 1, task.end});
+    }
+  }
+
+  /// The first round abandons a task that has stored `step_count` in a record. The second prunes by a read.
+  void run_record_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    const lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t>> best("best");
+    if (context.get_round().index > 0) {
+      context.add(best.read(context).value < step_count ? step_count : 0);
+    } else if (task.is_root) {
+      context.spawn({0, step_count});
+      context.spawn({});
+    } else if (task.end > 0) {
+      best.update(context, step_count);
+      const std::ofstream gate(log_path + ".gate");
+      std::this_thread::sleep_for(1h);
+    } else {
+      run_chain_task(task, context);
     }
   }
 

@@ -158,3 +158,9 @@ def test_destructor_that_exceeds_the_leave_timeout_is_reported(cluster, log_path
     node = cluster.start_node("--leave-timeout-ms", 1000, "--destructor-ms", 600_000, "steps", 1, log_path)
     node.assert_exit_code(0)
     assert "--leave-timeout-ms" in node.read_stderr()
+
+
+def test_round_that_prunes_by_the_value_of_an_abandoned_task_fails(cluster, log_path):
+    node = cluster.start_node("read-after-finish", 100, log_path, "--rounds", 2, worker_count=2)
+    node.assert_exit_code(1)
+    assert "rolled_back_update_read" in cluster.read_result()["error"]

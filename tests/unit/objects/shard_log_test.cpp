@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "../known_issue.hpp"
 #include "lifeline/global_ref.hpp"
 #include "object_store/journal_replay.hpp"
 #include "object_store/object_state.hpp"
@@ -226,7 +225,7 @@ TEST_F(ShardLogTest, StepThatDestroysATableStampsItOnAShardWithoutEntries) {
       2);
 }
 
-TEST_F(ShardLogTest, ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirmsIt) {
+TEST_F(ShardLogTest, ValueOfAnAbandonedTaskStaysProvisionalUntilATaskConfirmsIt) {
   using Best = MaximumRecord<std::int64_t>;
   const GlobalRef<Best> best("best");
   const auto execute = [&](Opcode opcode, BytesView argument) {
@@ -237,7 +236,9 @@ TEST_F(ShardLogTest, ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirm
   };
   const auto expect_bound = [&](std::int64_t expected_value) {
     EXPECT_EQ(decode<Best>(execute(Opcode::watch, encode(Best{})).second).value, expected_value);
-    EXPECT_EQ(execute(Opcode::read, {}), std::pair(CallStatus::ok, encode(Best{100})));
+    EXPECT_EQ(
+        execute(Opcode::read, {}),
+        std::pair(expected_value == 100 ? CallStatus::ok : CallStatus::still_provisional, encode(Best{100})));
     EXPECT_FALSE(shard_.state->get_store().has_marks());
   };
   best.update(job_, 10);
@@ -251,22 +252,28 @@ TEST_F(ShardLogTest, ValueOfAnAbandonedTaskIsReadableButNoBoundUntilATaskConfirm
   }
 }
 
-TEST_F(ShardLogTest, ReadAfterFinishOmitsTheValueOfAnAbandonedTask) {
+TEST_F(ShardLogTest, ReadOfTheValueOfAnAbandonedTaskFailsOnlyARoundWithoutFinish) {
   using Best = MaximumRecord<std::int64_t>;
   GlobalRef<Best>("best").update(job_, 10);
+  ObjectStore& store = shard_.state->get_store();
   const auto execute = [&](Opcode opcode, BytesView argument) {
-    return Bytes(
-        shard_.state->get_store()
-            .execute_operation(
-                {{.key = {.address = make_address("best")}, .type = get_type_id<Best>(), .opcode = opcode},
-                 argument})
-            .bytes);
+    store.execute_operation(
+        {{.key = {.address = make_address("best")}, .type = get_type_id<Best>(), .opcode = opcode},
+         argument});
   };
   execute(Opcode::provisional_update,
           encode(ProvisionalUpdate{{.run_number = 1}, Opcode::combine, encode(Best{100})}));
   shard_.state->execute_request({.kind = Kind::erase_marks});
-  expect_known_issue(execute(Opcode::read, {}) == encode(Best{100}),
-                     "a later round reads a value that is in no result");
+  const Bytes read = encode(ProvisionalRead{get_value_key(get_type_id<Best>(), encode(Best{100})), "best"});
+  execute(Opcode::note_provisional_read, read);  // A task of the finished round has committed late.
+  ASSERT_TRUE(store.has_marks());
+  shard_.state->execute_request({.kind = Kind::erase_marks});
+  EXPECT_FALSE(store.describe_provisional_read());
+
+  execute(Opcode::note_provisional_read, read);
+  EXPECT_TRUE(store.describe_provisional_read().value_or("").starts_with("rolled_back_update_read"));
+  GlobalRef<Best>("best").update(job_, 100);
+  EXPECT_FALSE(store.describe_provisional_read());
 }
 
 TEST_F(ShardLogTest, ReplayHasTheAddsOfClientsAndNotThoseOfTasks) {
