@@ -27,7 +27,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 |---|---|---|
 | A monitor's mount of the job directory hangs, and the members are silent for 50 ms during a read. The monitor neither replies nor times out while the mount hangs. | `ObjectConnection::check_silence` rereads the directory on the thread of the connection. | `test_monitor_replies_while_its_job_directory_hangs` |
 | In a worker process, and so in Python, a long task follows tasks that have called `add`. Reads lack those updates until the long task ends, beyond 10 s. | `ProxyBag` cannot be inspected, so `publish_if_in_long_task` publishes nothing. | `test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s` |
-| A client writes a register that a task of a busy node has just updated. The write takes up to 5 s, instead of under 1 s. | `DeferredFlusher::poll` sends the confirmation of a busy node only at every fifth checkpoint. | `test_write_after_the_update_of_a_task_takes_about_a_second` |
 | A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
 | A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
 

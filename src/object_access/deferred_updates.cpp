@@ -15,7 +15,7 @@ std::size_t DeferredUpdates::get_batch_bytes(const SharedBytes& batch) {
 
 void DeferredUpdates::count_batch(const SharedBytes& batch) {
   byte_count_ += get_batch_bytes(batch);
-  record_batch_count_ += may_update_record(batch.get_view()) ? 1 : 0;
+  confirming_batch_count_ += may_hold_confirmation(batch.get_view()) ? 1 : 0;
 }
 
 void DeferredUpdates::add_batch(SharedBytes batch) {
@@ -29,7 +29,7 @@ void DeferredUpdates::apply_flush(DeferredFlush flush, ChannelWriter& channels) 
                   "a flush consumes only batches that its shard holds");
   for (std::uint64_t index = 0; index < flush.consumed_batch_count; ++index) {
     byte_count_ -= get_batch_bytes(batches_.front());
-    record_batch_count_ -= may_update_record(batches_.front().get_view()) ? 1 : 0;
+    confirming_batch_count_ -= may_hold_confirmation(batches_.front().get_view()) ? 1 : 0;
     batches_.pop_front();
   }
   for (SharedBytes& batch : std::views::reverse(flush.retained_batches)) {

@@ -23,8 +23,8 @@ class DeferredUpdates {
 
   [[nodiscard]] const std::deque<SharedBytes>& get_batches() const { return batches_; }
   [[nodiscard]] bool is_empty() const { return batches_.empty(); }
-  /// An update of a record may confirm a provisional value, so it should not wait.
-  [[nodiscard]] bool has_record() const { return record_batch_count_ > 0; }
+  /// Bounds wait for the confirmation of a record's value, and clients for that of a task's update.
+  [[nodiscard]] bool has_confirmation() const { return confirming_batch_count_ > 0; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
   /// The memory that `batch` adds to get_byte_count().
@@ -35,7 +35,7 @@ class DeferredUpdates {
 
   std::deque<SharedBytes> batches_;
   std::size_t byte_count_ = 0;
-  std::size_t record_batch_count_ = 0;
+  std::size_t confirming_batch_count_ = 0;
 };
 
 }  // namespace lifeline::detail

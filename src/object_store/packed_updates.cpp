@@ -7,7 +7,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr char packed_marker = 0;
-constexpr char record_marker = 2;
+constexpr char confirmation_marker = 2;
 
 struct UpdateLayout {
   TypeId type = 0;
@@ -16,6 +16,14 @@ struct UpdateLayout {
 
   friend bool operator==(const UpdateLayout&, const UpdateLayout&) = default;
 };
+
+bool confirms_updates(BytesView operations) {
+  bool has_confirmation = false;
+  visit_operations(operations, [&](const Operation& operation) {
+    has_confirmation |= operation.opcode == Opcode::confirm_updates;
+  });
+  return has_confirmation;
+}
 
 }  // namespace
 
@@ -31,7 +39,10 @@ Bytes pack_updates(BytesView batch) {
     encoder.write_length((2 * stored_size) + (has_layout ? 1 : 0));
     if (has_layout) {
       encoder.write(layout);
-      packed.front() = is_record_type(update.type) ? record_marker : packed.front();
+      packed.front() = is_record_type(update.type) ? confirmation_marker : packed.front();
+    }
+    if (update.type == operation_batch_type && confirms_updates(update.argument)) {
+      packed.front() = confirmation_marker;
     }
     encoder.write(address.id_high);
     encoder.write(address.id_low);
@@ -40,12 +51,12 @@ Bytes pack_updates(BytesView batch) {
   return packed;
 }
 
-bool may_update_record(BytesView batch) {
+bool may_hold_confirmation(BytesView batch) {
   return !batch.starts_with(packed_marker);
 }
 
 Bytes unpack_updates(BytesView batch) {
-  if (!batch.starts_with(packed_marker) && !batch.starts_with(record_marker)) {
+  if (!batch.starts_with(packed_marker) && !batch.starts_with(confirmation_marker)) {
     return Bytes(batch);
   }
   Bytes plain;

@@ -13,8 +13,9 @@ namespace lifeline::detail {
 /// Packs a plain batch of `combine` operations.
 Bytes pack_updates(BytesView batch);
 
-/// False only if `batch` is packed, and updates no record. Reads one byte.
-bool may_update_record(BytesView batch);
+/// False only if `batch` is packed, and neither updates a record nor confirms a task's update (R220). Reads
+/// one byte.
+bool may_hold_confirmation(BytesView batch);
 
 /// Returns the plain form of `batch`, which may be plain already. Throws DecodeError.
 Bytes unpack_updates(BytesView batch);

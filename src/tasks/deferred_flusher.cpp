@@ -83,8 +83,8 @@ void DeferredFlusher::poll() {
       busy_flush_time_ = choose_flush_time();
     }
     const bool is_full = updates.get_byte_count() >= max_deferred_byte_count;
-    const bool is_urgent =
-        !is_own || machine.get_chunks().empty() || (updates.has_record() && !hold_record_updates(*primary));
+    const bool is_urgent = !is_own || machine.get_chunks().empty() ||
+                           (updates.has_confirmation() && !hold_record_updates(*primary));
     const bool is_due = context_.is_due(is_urgent ? idle_flush_time : busy_flush_time_);
     if (!objects_.request_routes().routes.empty() && (is_due || is_full) &&
         !flushing_shards_.contains(primary->get_config().id) && !has_full_outbox(*primary)) {

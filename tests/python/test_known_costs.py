@@ -5,14 +5,8 @@ import resource
 import time
 
 import lifeline
-from outages.known_issues.known_issue import (
-    HAS_TRIGGER,
-    assert_promise,
-    assert_time_promise,
-    mark_known_issue,
-)
-from processes import DEFAULT_TIMEOUT_S, poll_condition, wait_until
-from support import wait_for_busy_members
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from processes import poll_condition, wait_until
 from test_lost_workers import get_control_path, list_blocked_pids, wait_for_release
 
 MAX_ADD_LAG_S = 10
@@ -58,46 +52,6 @@ def test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s(tmp
     get_control_path("release").touch()
     assert job.wait(120).result == 1
     assert_promise(count == search.add_count, f"the read has {count} adds", count < search.add_count)
-
-
-class UpdatesOnRequest(lifeline.Search):
-    """A chain of tasks. One lowers the register whenever the file `request` exists, and removes that."""
-
-    register = lifeline.Register("limit")
-
-    def make_root(self):
-        return 0
-
-    def execute(self, index, context):
-        time.sleep(0.01)
-        if get_control_path("request").exists():
-            self.register.update_min(context, 5)
-            get_control_path("request").unlink()
-        if get_control_path("release").exists():
-            context.add(1)
-        else:
-            context.spawn(index + 1)
-
-
-@mark_known_issue("a busy node confirms a task's update at every fifth checkpoint", is_deterministic=False)
-def test_write_after_the_update_of_a_task_takes_about_a_second(tmp_path):
-    search = UpdatesOnRequest()
-    job = lifeline.submit(search, job_dir=tmp_path / "job", workers=1, compare_with_caller=False)
-    wait_for_busy_members(job, 1)
-    client = job.connect()
-    search.register.create(client, 100)
-    durations_s = []
-    for index in range(2):
-        get_control_path("request").touch()
-        wait_until(lambda: not get_control_path("request").exists(), "the task's update")
-        value = 100 if HAS_TRIGGER else -index  # A repetition of the task would undo only a greater value.
-        start_time = time.monotonic()
-        search.register.write(client, value)
-        durations_s.append(time.monotonic() - start_time)
-        assert search.register.read(client) == value
-    get_control_path("release").touch()
-    assert job.wait(120).result == 1
-    assert_time_promise(min(durations_s), 2, DEFAULT_TIMEOUT_S, "the faster write")
 
 
 class Subsets(lifeline.BranchAndBound):

@@ -213,6 +213,19 @@ TEST(PackedUpdates, RoundTripForMixedLayoutsAndPlainBatchesPassThrough) {
   EXPECT_THROW(unpack_updates(BytesView(packed).substr(0, packed.size() - 1)), DecodeError);
 }
 
+TEST(PackedUpdates, ConfirmationOfATaskUpdateMakesItsBatchUrgent) {
+  Bytes batch;
+  const auto append_operation_with = [&](Opcode opcode) {
+    append_deferred_operation(
+        batch, {{.key = {.address = make_address("a")}, .type = integer_type, .opcode = opcode}, ""});
+  };
+  append_operation_with(Opcode::note_provisional_read);
+  EXPECT_FALSE(may_hold_confirmation(pack_updates(batch)));
+  append_operation_with(Opcode::confirm_updates);
+  EXPECT_TRUE(may_hold_confirmation(pack_updates(batch)));
+  EXPECT_EQ(unpack_updates(pack_updates(batch)), batch);
+}
+
 TEST(PackedUpdates, SmallAdditionTakes14Bytes) {
   Bytes batch;
   append_deferred_update(batch, make_address("a"), integer_type, encode(1L));
