@@ -157,6 +157,12 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
     }
     return;
   }
+  // R32: leavers stop their workers themselves, and their notice permits no delay.
+  const bool may_stop_workers = is_stopping_ && !view.is_vacating && !view.is_saving_leave_snapshot();
+  if (view.has_final_snapshot() && retried_snapshot_ == recovery.started_snapshot && can_save_ &&
+      may_stop_workers) {
+    return start_worker_stop();  // One more snapshot saves the tasks since the last checkpoints.
+  }
   if (view.has_started_final_snapshot() || !can_save_) {
     // A run that cannot be saved goes on, unless its nodes must exit anyway. R92: they wait for frozen
     // holders as long as their notice permits.
@@ -171,11 +177,20 @@ void SnapshotService::poll_schedule(const std::function<bool()>& may_end_run) {
       !context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
     return;
   }
-  // R32: leavers stop their workers themselves, and their notice permits no delay.
-  if (!is_stopping_ || view.is_vacating || view.is_saving_leave_snapshot()) {
+  if (!may_stop_workers) {
     request_snapshot();
-  } else if (!wave_.is_running() && own_report_.started_snapshot <= recovery.started_snapshot) {
-    wave_.start_wave({.snapshot = recovery.started_snapshot + 1, .stops_workers = true});
+  } else if (final_retry_time_ != Time{} && recovery.is_snapshot_failing()) {
+    // A stop before each retry would interrupt all long tasks for as long as the disk is full.
+    retried_snapshot_ = request_snapshot();
+  } else {
+    start_worker_stop();
+  }
+}
+
+void SnapshotService::start_worker_stop() {
+  const SnapshotId started_snapshot = context_.get_view().recovery.started_snapshot;
+  if (!wave_.is_running() && own_report_.started_snapshot <= started_snapshot) {
+    wave_.start_wave({.snapshot = started_snapshot + 1, .stops_workers = true});
   }
 }
 

@@ -18,7 +18,7 @@ struct SnapshotQuery {
 /// wave, writes the manifest, and ends a suspending run after its final snapshot.
 ///
 /// R34: before the final snapshot of a suspension, another wave stops the workers and awaits their
-/// checkpoints.
+/// checkpoints. After a failure, that wave follows the first retry that succeeds.
 class SnapshotService {
  public:
   using Query = SnapshotQuery;
@@ -68,6 +68,7 @@ class SnapshotService {
   bool poll_input_check(SnapshotId snapshot);
   void poll_running_snapshot();
   void poll_schedule(const std::function<bool()>& may_end_run);
+  void start_worker_stop();
   void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);
   void end_suspended_run(const Suspension& suspension);
 
@@ -84,6 +85,7 @@ class SnapshotService {
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
   SnapshotId stop_snapshot_ = 0;      ///< The one for which the workers stop, or 0.
+  SnapshotId retried_snapshot_ = 0;   ///< The latest final one that this node has requested without a stop.
   SnapshotId checked_snapshot_ = 0;   ///< That of `input_check_`.
   PendingValue<std::string> input_check_;
   std::optional<std::string> input_error_;  ///< The outcome of `input_check_`.

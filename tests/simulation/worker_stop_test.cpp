@@ -86,6 +86,19 @@ TEST_P(WorkerStop, WorkersContinueWithoutARollbackWhileTheFinalSnapshotFails) {
   expect_complete_snapshot();
 }
 
+TEST_P(WorkerStop, RetriesOfAFailingFinalSnapshotStopNoWorker) {
+  start_run(5, 60s);
+  get_directory().get_conditions().failure_probability = 1;
+  get_faults().suspend_run(get_coordinator());
+  wait_for_branch("workers_restarted");
+  const SnapshotId failed_snapshot = get_view().recovery.started_snapshot;
+  get_cluster().run_for(10s);
+  EXPECT_GT(get_view().recovery.started_snapshot, failed_snapshot + 2);
+  EXPECT_EQ(count_branch("workers_stopped_for_snapshot"), 1U);
+  get_directory().get_conditions().failure_probability = 0;
+  expect_complete_snapshot();
+}
+
 TEST_P(WorkerStop, LeaverCommitsALargeFinalCheckpoint) {
   Process& leaver = start_run_with_large_checkpoints();
   block_packets(
