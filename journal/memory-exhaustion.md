@@ -15,7 +15,7 @@ A node alerts while its growth over the last 1 to 2 s exceeds the available memo
 for 3 s afterwards. It tells the voters, and creates a file for later runs. The sample interval is the time in which 16 GB/s would use up
 the available memory, between 10 ms and 1 s. The limits are read only after the resident size has changed by 1 MiB.
 
-**Errors.** An unrelated kill during an alert counts; three fail the job, and `lifeline restart` resumes it. A kill is missed if the process
+**Errors.** An unrelated kill during an alert counts, [with a higher limit](#which-deaths-count). A kill is missed if the process
 crosses the second half of its memory between two samples, or if it did not grow and another process took the memory.
 
 The first tests announce a limit in `RLIMIT_RSS` and send SIGKILL above it, and their control group files are mocks.
@@ -32,7 +32,7 @@ each ended with a node paused during its alert failed a healthy job; the test re
 | **A lock that the kernel releases at the death** | Built. The file gets its name after the lock, and loses it before. |
 
 An uncounted file stays, so a later founder counts it if the process dies after all. Without locks in the file system every file counts, as
-before, because the opposite error never ends. The voters still count a node that is evicted for silence during its alert.
+before, because the opposite error never ends.
 
 ## With the kernel's OOM killer
 
@@ -56,3 +56,21 @@ backups fill after the primaries have loaded, and alerted in 3 of 3 runs. But th
 The count includes partial copies, loads, retained log entries and operations that wait for the executor, and is a high-water mark, because replicas that have moved away stay resident. Without that, two of 48 nodes blamed
 their tasks while they shed replicas. A wrong attribution in either direction still ends with a named error: after three crashes, or after three runs. Only a founder with the job directory counts
 runs. Queued object requests are not counted as replicas, so a primary with 200 MB of them and a limit of 200 MB blamed its tasks.
+
+## Which deaths count
+
+**Problem.** An alert lasts from up to 2 s before the limit until 3 s after the last growth. Three unrelated kills or mere pauses in such times failed a healthy job, while a node above `memory.high` never died, and so did not count reliably.
+
+| Option | Verdict |
+|---|---|
+| Run a suspect task in a worker process, whose death has a known cause | On paper: a running node cannot switch, forced worker processes change what `make_root` shares, and `memory.high` would stall the node too. |
+| Count only the deaths that share a task | On paper: only an isolated `Task` has a stable encoding, so a bag or a skeleton would end node after node. |
+| A shorter alert | On paper: a late sample or a slow file server would then hide a real exhaustion for good. |
+| **Two levels, with the limits of worker processes** | Built. Three deaths fail the job if one of them is certain, and eight in any case. |
+
+A death is certain if the process has reported a crash, or was at its limit: less than a sixteenth of its size was available, or less than it grew in 50 ms. A missed sample thus costs further deaths, and no hang.
+The view keeps only the count. A founder reads the level from a second file, and a voter from the alert. If that evidence is lost, the next death renews it.
+
+Only a death counts. A voter knows it by the closed connection, or by a silence of 60 s. A process that the kernel stalls instead of killing it exits by itself.
+
+**What remains.** Eight kills during alerts still fail a healthy job, and so do three if one comes at the limit.

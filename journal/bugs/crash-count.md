@@ -14,8 +14,10 @@ child process passes its call on to the next `execve` or `execvpe`, which may be
 **Cost.** The crash must be reported before the call, so an `exec` without `fork` that would have failed also ends the node. A preloaded hook of only another `exec`
 function is not called.
 
-**Open.** The kills, and an exit in inline assembly. These options were reasoned, and none was built. The `oom_kill` counter of the control group is exact, but the survivors are on
+**Fix for the kills.** [They have a higher limit](../memory-exhaustion.md#which-deaths-count), unless a process was at its memory limit.
+
+**Open.** An exit in inline assembly, and a kill between two samples. A seccomp filter for the first needs `no_new_privs`, which child processes inherit. These options were reasoned, and none was built. The `oom_kill` counter of the control group is exact, but the survivors are on
 other machines, and [a watchdog dies with the node](../memory-exhaustion.md).
 
-**Test.** `test_task_that_calls_exec_without_fork_fails_the_job`. `test_unrelated_kills_during_memory_alerts_do_not_fail_the_job` and
-`test_task_that_exits_by_inline_assembly_fails_the_job` are expected failures.
+**Test.** `test_task_that_calls_exec_without_fork_fails_the_job` and `test_unrelated_kills_during_memory_alerts_do_not_fail_the_job`.
+`test_task_that_exits_by_inline_assembly_fails_the_job` is an expected failure.

@@ -147,6 +147,7 @@ struct MemoryAlert {
 
   RunId run_id = RunId::none;
   NodeId node_id = NodeId::none;
+  bool is_at_limit = false;  ///< See MemoryMonitor::is_at_limit.
 };
 
 /// Sent by a node whose user code has crashed it.

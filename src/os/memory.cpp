@@ -86,6 +86,13 @@ std::int64_t read_available_bytes(const fs::path& root) {
   return std::max<std::int64_t>(available_bytes, 0);
 }
 
+bool is_memory_throttled(const fs::path& root) {
+  return std::ranges::any_of(list_control_groups(version_2.controller, root), [](const fs::path& directory) {
+    return read_kernel_number(directory / version_2.throttling_limit) &&
+           read_group_available_bytes(directory, version_2) < 0;
+  });
+}
+
 // The mapped size would be no measure of the heap in use, because the allocator keeps freed memory mapped.
 std::int64_t read_allocatable_bytes() {
   const auto heap_limit_bytes =

@@ -12,6 +12,10 @@ std::int64_t get_resident_bytes();
 /// sys.
 std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 
+/// Whether a control group exceeds its `memory.high` even without its page cache. The kernel then stalls each
+/// allocation, and kills nothing.
+bool is_memory_throttled(const std::filesystem::path& root = "/");
+
 /// Like read_available_bytes(), but at most half of what `ulimit -d` and `ulimit -v` leave to the heap. The
 /// other half is for the stacks of later threads, and for mappings that are not resident.
 std::int64_t read_allocatable_bytes();

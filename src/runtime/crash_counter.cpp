@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "workers/crash_history.hpp"
+
 namespace lifeline::detail {
 
 void CrashCounter::on_report(const CrashReport& report) {
@@ -33,6 +35,10 @@ std::optional<std::string> CrashCounter::get_undecided_error(Time now) const {
   return now >= decision_deadline_
              ? std::optional(format_crash_error(crashed_processes_.size(), description_))
              : std::nullopt;
+}
+
+bool has_reached_crash_limit(std::size_t crash_count, bool has_certain_crash) {
+  return crash_count >= (has_certain_crash ? max_task_crash_count : max_kill_count);
 }
 
 std::string format_crash_error(std::size_t crash_count, std::string_view description) {

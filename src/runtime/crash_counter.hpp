@@ -29,6 +29,10 @@ class CrashCounter {
   Time decision_deadline_ = never;
 };
 
+/// Whether `crash_count` deaths fail the job. A death during a memory alert may be an unrelated kill, so the
+/// limit is higher without `has_certain_crash`.
+bool has_reached_crash_limit(std::size_t crash_count, bool has_certain_crash);
+
 /// Returns the error of a job that `crash_count` crashes have ended. `description` may be empty.
 std::string format_crash_error(std::size_t crash_count, std::string_view description);
 

@@ -34,7 +34,8 @@ using NextStep = std::optional<ExitCode>;
 
 /// Returns the error of a job that a start from `point` would only crash again.
 std::optional<std::string> find_repeated_failure(const JobDirectory& directory, const RestartPoint& point) {
-  if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
+  if (const std::size_t count = point.state.crashed_processes.size();
+      has_reached_crash_limit(count, point.has_certain_crash)) {
     const std::optional<FailureRecord> record = read_failure_record(directory);
     return point.has_memory_crash || !record
                ? format_crash_error(count, "") +

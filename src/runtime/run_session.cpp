@@ -133,6 +133,7 @@ TransportCallbacks RunSession::make_transport_callbacks() {
                 if (is_client_address(address)) {
                   tool_server_.on_connection_lost(address);
                 }
+                memory_alerts_.on_connection_lost(address);
                 node_.on_connection_lost(address);
                 if (run_watch_ && node_.get_id() == NodeId::none) {
                   run_watch_->request_pass();
@@ -489,6 +490,7 @@ void RunSession::join_found_member() {
 }
 
 void RunSession::on_connection_refused(const Address& address) {
+  memory_alerts_.on_connection_lost(address);
   node_.on_connection_refused(address);
   prober_.on_connection_refused(address);
   tool_server_.on_connection_refused(address);

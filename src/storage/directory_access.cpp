@@ -54,10 +54,22 @@ bool is_run_name(const std::string& name) {
 }
 
 bool is_run_file_name(std::string_view name) {
-  constexpr std::array<std::string_view, 15> prefixes{
-      "contacts.json",    "crash-",    "damaged-result.json", "end.json", "finished.json", "from-root",
-      "has-seed-members", "log-",      "memory-alert-",       "nonce-",   "replay-plan",   "replica-alert-",
-      "restart-approval", "snapshot-", "solution-size-"};
+  constexpr std::array<std::string_view, 16> prefixes{"contacts.json",
+                                                      "crash-",
+                                                      "damaged-result.json",
+                                                      "end.json",
+                                                      "finished.json",
+                                                      "from-root",
+                                                      "has-seed-members",
+                                                      "log-",
+                                                      "memory-alert-",
+                                                      "memory-limit-",
+                                                      "nonce-",
+                                                      "replay-plan",
+                                                      "replica-alert-",
+                                                      "restart-approval",
+                                                      "snapshot-",
+                                                      "solution-size-"};
   return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 

@@ -70,6 +70,10 @@ fs::path RecoveryFiles::get_memory_alert_path(std::uint32_t run_number, ProcessN
          fmt::format("{}{}", get_alert_prefix(consumer), to_number(nonce));
 }
 
+fs::path RecoveryFiles::get_memory_limit_path(std::uint32_t run_number, ProcessNonce nonce) const {
+  return directory_->get_run_path(run_number) / fmt::format("memory-limit-{}", to_number(nonce));
+}
+
 void RecoveryFiles::check_directory(const DirectoryState& state) const {
   catalog_.check_directory(state);
   const RestartApproval approval = read_restart_approval(*directory_, state.run_number);
@@ -268,9 +272,14 @@ RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
 }
 
 void RecoveryFiles::add_crashes(RestartPoint& point, std::uint32_t run_number) const {
-  point.state.crashed_processes.merge(list_crashes(run_number));
+  std::set<ProcessNonce> crashes = list_crashes(run_number);
+  point.has_certain_crash |= !crashes.empty();
+  point.state.crashed_processes.merge(crashes);
   std::set<ProcessNonce> memory_crashes = list_memory_crashes(run_number, MemoryConsumer::tasks);
   point.has_memory_crash |= !memory_crashes.empty();
+  point.has_certain_crash |= std::ranges::any_of(memory_crashes, [&](ProcessNonce nonce) {
+    return LivenessFile::is_abandoned(get_memory_limit_path(run_number, nonce));
+  });
   point.state.crashed_processes.merge(memory_crashes);
   if (run_number >= point.get_origin().run_number &&
       !list_memory_crashes(run_number, MemoryConsumer::replicas).empty()) {

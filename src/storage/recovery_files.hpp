@@ -8,6 +8,7 @@
 //   run-N/crash-NONCE           a task crashed that process
 //   run-N/memory-alert-NONCE    tasks are about to exhaust that process's memory; if unlocked, it has died
 //   run-N/replica-alert-NONCE   the same for its replicas
+//   run-N/memory-limit-NONCE    beside the first, while the process is at its limit
 //   run-N/restart-approval      see restart_approval.hpp
 #pragma once
 
@@ -34,6 +35,8 @@ struct RestartPoint : SnapshotChoice {
   /// The contacts of the previous run, if it may still be running on members that were started with --seed.
   std::vector<Address> detached_contacts;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
+  /// One of them has reported its crash, or died at its memory limit. The others may have been killed.
+  bool has_certain_crash = false;
   /// The runs, from that of the snapshot on, in which replicas have exhausted the memory of a process.
   std::size_t exhausted_run_count = 0;
   std::optional<std::uint32_t> journal_run_number;  ///< See StoredJournals::run_number.
@@ -48,6 +51,9 @@ class RecoveryFiles {
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
   [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce,
                                                             MemoryConsumer consumer) const;
+  /// Exists beside the alert of tasks while the process is at its limit.
+  [[nodiscard]] std::filesystem::path get_memory_limit_path(std::uint32_t run_number,
+                                                            ProcessNonce nonce) const;
 
   /// For a process that is about to found a run. Throws UnreadableJobError like
   /// SnapshotCatalog::check_directory and JobDirectory::check_run_is_unmixed.

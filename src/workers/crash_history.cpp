@@ -13,8 +13,6 @@ namespace lifeline::detail {
 namespace {
 
 constexpr unsigned max_crash_count = 3;
-/// The kernel may kill a process for the memory of another, and an operator for any reason.
-constexpr unsigned max_external_count = 8;
 constexpr std::uint64_t retry_batch_count = 64;
 /// The entry of a chunk that has moved to another node is never removed.
 constexpr std::size_t max_entry_count = 4096;
@@ -40,7 +38,7 @@ void ProcessCrashCount::merge_counter(const ProcessCrashCount& other) {
 }
 
 bool ProcessCrashCount::has_reached_limit() const {
-  return crash_count_ >= max_crash_count || external_count_ >= max_external_count;
+  return crash_count_ >= max_crash_count || external_count_ >= max_kill_count;
 }
 
 std::string ProcessCrashCount::format_error(std::string_view subject, const ProcessEnd& last_end) const {

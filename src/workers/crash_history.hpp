@@ -14,6 +14,10 @@
 
 namespace lifeline::detail {
 
+/// The limit for deaths without a certain cause. The kernel may kill a process for the memory of another, and
+/// an operator for any reason.
+inline constexpr std::size_t max_kill_count = 8;
+
 struct ProcessEnd {
   std::string cause;  ///< A phrase like that of describe_crash().
   std::string backtrace{};

@@ -79,6 +79,45 @@ def test_kills_after_the_end_of_an_alert_do_not_fail_the_job(cluster, trigger_pa
     cluster.start_node().assert_exit_code(0)
 
 
+@pytest.mark.parametrize("kill_count, exit_code", [(3, 0), (8, 1)])
+def test_unrelated_kills_during_memory_alerts_do_not_fail_the_job(
+    cluster, trigger_path, kill_count, exit_code
+):
+    """Each node would stop growing below its limit. Eight kills are no coincidence."""
+    trigger_path.touch()
+    for run_number in range(1, kill_count + 1):
+        (node,) = start_limited_nodes(cluster, 1, trigger_path, "--lease-ms", 500, limit_mib=300)
+        wait_until(lambda: node.read_peak_memory_mib() > 256, "the allocation")
+        node.send_signal(signal.SIGSTOP)
+        has_alert = any(cluster.job_directory.glob(f"run-{run_number}/memory-alert-*"))
+        cluster.kill_nodes([node])
+        if not has_alert:
+            pytest.skip("on a loaded host, the node has grown too slowly for an alert")
+    trigger_path.unlink()
+    trigger_path.mkdir()
+    cluster.start_node().assert_exit_code(exit_code)
+
+
+def test_pauses_at_the_memory_limit_do_not_fail_the_job(cluster, trigger_path):
+    """Each worker's node is evicted during its alert, and returns."""
+    storage_nodes = cluster.start_nodes(3, "allocate", trigger_path, worker_count=0)
+    cluster.wait_for_stable_members(storage_nodes)
+    trigger_path.touch()
+    for _ in range(3):
+        (node,) = start_limited_nodes(cluster, 1, trigger_path)
+        wait_until(lambda: node.read_peak_memory_mib() > LIMIT_MIB + 20, "the allocation")
+        node.send_signal(signal.SIGSTOP)
+        cluster.wait_for_members(storage_nodes)
+        node.send_signal(signal.SIGCONT)
+        cluster.wait_for_members([*storage_nodes, node])
+        cluster.remove_nodes([node])
+    trigger_path.unlink()
+    trigger_path.mkdir()
+    cluster.command_prefix = []
+    cluster.start_node()
+    assert cluster.wait_for_result()["state"] == "finished"
+
+
 def test_alerts_of_live_processes_do_not_fail_the_next_run(cluster, trigger_path):
     """Three runs end with a node that is paused during its alert, and that is never killed."""
     trigger_path.touch()

@@ -9,16 +9,11 @@ import fcntl
 import hashlib
 import os
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
-sys.path.append(str(TEST_DIRECTORY.parent / "cluster/outages/known_issues"))
-
-from known_issue import assert_promise, mark_known_issue  # noqa: E402
-
 BIN_DIRECTORY = Path(os.environ.get("LIFELINE_BIN_DIR", TEST_DIRECTORY.parents[1] / "build/release/bin"))
 GUEST_TIMEOUT_S = 1200
 VERSIONS = ["4.2", "3"]
@@ -40,6 +35,7 @@ LONG_SCENARIOS = [
     "jobs.check_paused_run",
     "jobs.check_tools",
     "memory.check_hard_limit",
+    "memory.check_throttling_limit",
 ]
 
 
@@ -86,10 +82,3 @@ def test_short_scenario(image_directory, tmp_path, scenario, version):
 @pytest.mark.parametrize("scenario", LONG_SCENARIOS)
 def test_long_scenario(image_directory, tmp_path, scenario, version):
     assert run_guest(image_directory, tmp_path, scenario, version) == 0
-
-
-@mark_known_issue("the memory alert of a throttled node can end before its eviction", False)
-@pytest.mark.parametrize("version", VERSIONS)
-def test_task_above_a_throttling_limit_fails_the_job_within_45_s(image_directory, tmp_path, version):
-    exit_code = run_guest(image_directory, tmp_path, "memory.check_throttling_limit", version)
-    assert_promise(exit_code == 0, "the job has not failed within 45 s", (tmp_path / "stalled").exists())

@@ -20,12 +20,9 @@ def check_limit(machines, file_name):
     job = Job(1, "--sleep-ms", 2000, "--mib", 20, name="small")
     job.check_answer([job.start_node(machine) for machine in machines])
     job = Job(1, "--sleep-ms", 2000, "--mib", 200, name="large")
-    nodes = [job.start_node(machine) for machine in machines]
-    try:
-        wait_until((job.server_path / "result.json").exists, timeout_s=45)
-    finally:
-        if not (job.server_path / "result.json").exists() and any(node.poll() is None for node in nodes):
-            Path("/output/stalled").touch()
+    for machine in machines:
+        job.start_node(machine)
+    wait_until((job.server_path / "result.json").exists, timeout_s=45)
     error = job.read_result()["error"]
     assert error.startswith("task_crashed") and "out of memory" in error, error
 

@@ -104,6 +104,19 @@ TEST_F(AvailableMemoryTest, FindsTheMemoryControllerInAListOfControllers) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 100);
 }
 
+TEST_F(AvailableMemoryTest, IsThrottledOnlyAboveTheHighLimitWithoutThePageCache) {
+  write_file("proc/self/cgroup", "0::/job/step\n");
+  write_file("sys/fs/cgroup/job/memory.high", "5000\n");
+  write_file("sys/fs/cgroup/job/memory.current", "5100\n");
+  write_file("sys/fs/cgroup/job/memory.stat", "inactive_file 100\n");
+  EXPECT_FALSE(is_memory_throttled(root.get_path()));
+  write_file("sys/fs/cgroup/job/memory.stat", "inactive_file 99\n");
+  EXPECT_TRUE(is_memory_throttled(root.get_path()));
+  write_file("sys/fs/cgroup/job/memory.high", "max\n");
+  write_file("sys/fs/cgroup/job/memory.max", "5000\n");
+  EXPECT_FALSE(is_memory_throttled(root.get_path()));
+}
+
 TEST_F(AvailableMemoryTest, CountsThePidsOfTheTightestGroup) {
   EXPECT_EQ(count_available_pids(root.get_path()), INT64_MAX);
   write_file("proc/self/cgroup", "3:pids:/job/step\n0::/unit\n");
