@@ -16,10 +16,15 @@ The simulator's workers make such chunks, and its checker requires the result to
 
 ## Cost
 
-A new kind of chunk, with 9 more bytes. Release 0.4.0 refuses it with a `DecodeError`. The old kind is still loaded, but has no size: if a job that 0.4.0 saved
-finishes its round before a worker has taken such a chunk and published, that result is still dropped.
-Its position is known only after the user's `decode` has read the bag, and a shard runs no such code: in a search with worker processes, the node must not. `ResultOfAChunkOfRelease04IsKeptByFinish` is the expected failure.
+A new kind of chunk, with 9 more bytes. Release 0.4.0 refuses it with a `DecodeError`.
+
+## Chunks of 0.4.0
+
+The old kind has no size, so only the user's `decode` finds its result. The first fix still dropped it, if a resumed job finished its round before a worker had published for that chunk.
+The primary now loads such chunks into a bag in the background, in a worker process if the search has those, and drops them together with that bag's result.
+An accumulator cannot do that, because the type of the bag may depend on the constructed search. A conversion at the load would miss the chunks in outboxes.
+At first it also took kept key records for such chunks, since those begin with no kind; 5 of 200 seeds of `FinishedRounds.PassAllChecks` failed.
 
 ## Test
 
-`test_finish_keeps_the_results_of_the_tasks_before_a_long_one`, `FinishRules` and `FinishedRounds.PassAllChecks`.
+`test_finish_keeps_the_results_of_the_tasks_before_a_long_one`, `FinishRules`, `WorkerPool.ExtractsTheResultsOfChunksOfRelease04` and `FinishedRounds.PassAllChecks`.

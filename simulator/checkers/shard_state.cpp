@@ -23,8 +23,8 @@ TaskSum sum_chunk(const Chunk& chunk, const Workload& workload) {
   if (is_record_chunk(chunk)) {
     return {};  // The tasks of a key count from the commit of its winner.
   }
-  BytesView bytes = chunk.bytes.get_view();
-  TaskSum sum = decode_task_sum(take_chunk_result(bytes));
+  const BytesView bytes = chunk.bytes.get_view();
+  TaskSum sum = read_chunk_result(bytes);
   // The sequence number of a root chunk is the index of its phase.
   return sum += sum_ranges(list_chunk_tasks(workload, bytes, chunk.id.sequence));
 }

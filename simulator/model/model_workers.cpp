@@ -237,13 +237,24 @@ void ModelWorkers::assign_chunks() {
   }
 }
 
+PendingValue<PhaseOutcome> ModelWorkers::start_result_extraction(const Phase& /*phase*/,
+                                                                 const std::vector<SharedBytes>& chunks) {
+  TaskSum sum;
+  for (const SharedBytes& chunk : chunks) {
+    sum += read_chunk_result(chunk.get_view());
+  }
+  return [this, sum, ready_time = get_time() + 30ms]() -> std::optional<PhaseOutcome> {
+    return get_time() < ready_time ? std::nullopt
+                                   : std::optional(PhaseOutcome{.output = SharedBytes(encode(sum))});
+  };
+}
+
 /// A bag is one range, so a worker releases the other ranges of a chunk of key records at once.
 void ModelWorkers::start_chunk(std::uint32_t worker_index) {
   const BytesView bytes = chunk_pool_.take_chunk(worker_index).bytes.get_view();
   const std::vector<TaskRange> ranges = list_chunk_tasks(*context_->workload, bytes, phase_index_);
   start_bag(workers_[worker_index], ranges.empty() ? TaskRange() : ranges.front(), get_time());
-  BytesView bag_bytes = bytes;
-  workers_[worker_index].held_result = decode_task_sum(take_chunk_result(bag_bytes));
+  workers_[worker_index].held_result = read_chunk_result(bytes);
   if (ranges.size() > 1) {
     Publication publication{.held_chunk = make_chunk(ranges.front())};
     for (const TaskRange range : ranges | std::views::drop(1)) {
@@ -307,6 +318,9 @@ void ModelWorkers::publish_bag(Worker& worker) {
     if (workload.finishing_task && !publication.finishes_round && context_->random->draw_bits() % 2 == 0) {
       Bytes bytes = workload.encode_chunk(remaining);
       append_chunk_result(bytes, std::exchange(publication.result_delta, {}));
+      if (workload.has_chunks_of_release_04) {
+        bytes.front() = static_cast<char>(ChunkKind::bag_and_result);
+      }
       publication.held_chunk->bytes = SharedBytes(std::move(bytes));
       worker.held_result = result;
     }

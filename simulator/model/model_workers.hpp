@@ -41,6 +41,8 @@ class ModelWorkers final : public SimulatedWorkers {
   void stop() override;
   void restart() override;
   [[nodiscard]] WorkerLoad get_load() const override;
+  PendingValue<PhaseOutcome> start_result_extraction(const Phase& phase,
+                                                     const std::vector<SharedBytes>& chunks) override;
   [[nodiscard]] bool needs_rollback() const override { return needs_rollback_; }
 
   /// As after an interrupt that the node survives (R97).

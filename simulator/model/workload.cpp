@@ -87,6 +87,14 @@ TaskSum decode_task_sum(BytesView bytes) {
   return bytes.empty() ? TaskSum() : Decoder(bytes).read<TaskSum>();
 }
 
+TaskSum read_chunk_result(BytesView chunk) {
+  Bytes sized_chunk;
+  if (chunk.starts_with(static_cast<char>(ChunkKind::bag_and_result))) {
+    chunk = sized_chunk = encode(ChunkKind::bag_and_sized_result).append(chunk.substr(1));
+  }
+  return decode_task_sum(take_chunk_result(chunk));
+}
+
 Bytes Workload::emit_solutions(TaskRange range) const {
   Bytes lines;
   if (solution_period > 0 && !is_keyed(range)) {

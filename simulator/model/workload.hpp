@@ -38,6 +38,10 @@ TaskSum compute_task_sum(TaskRange range);
 /// Empty bytes encode the sum of no tasks.
 TaskSum decode_task_sum(BytesView bytes);
 
+/// Returns the result in a chunk. The model's `bag_and_result` differs from `bag_and_sized_result` only in
+/// its kind.
+TaskSum read_chunk_result(BytesView chunk);
+
 struct Workload {
   static constexpr std::uint64_t first_keyed_task = 1'000'000'000;
 
@@ -46,6 +50,7 @@ struct Workload {
   /// Every task whose index plus one is a multiple of this lasts `long_task_duration`. 0 means none.
   std::uint64_t long_task_period = 0;
   Duration long_task_duration = 10s;
+  bool has_chunks_of_release_04 = false;  ///< Chunks with a result have the kind `bag_and_result`.
   /// How many real workers one model worker stands for. `task_duration` is the real one divided by this.
   std::uint32_t group_size = 1;
   /// A chunk has its first task as its priority, and each requested publication releases chunks.

@@ -100,6 +100,7 @@ class InstanceBag final : public WorkerBag {
 
   void load_chunk(BytesView chunk) override {
     check_invariant(is_empty(), "the bag of instances holds one chunk");
+    record_restart_count();
     if (chunk.empty()) {
       range_ = {0, instances_->get_count()};
       return;
@@ -115,6 +116,7 @@ class InstanceBag final : public WorkerBag {
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     task_signals_ = condition.task_signals;
+    record_restart_count();
     // A node's worker first publishes the rest of the range. A single thread runs all of it in turn.
     if (!piece_ && range_.get_count() > 0 && (range_.get_count() == 1 || condition.task_signals == nullptr)) {
       start_instance(range_.begin++);
@@ -213,9 +215,14 @@ class InstanceBag final : public WorkerBag {
     return fmt::format(R"({{"instance":{},"task":{}}})", piece_->header.index, json.empty() ? "null" : json);
   }
 
+  /// The worker has just done so too, so it excuses each exception that is_node_stopping() passes on.
+  void record_restart_count() {
+    restart_count_ = task_signals_ == nullptr ? 0 : task_signals_->restart_count.load();
+  }
+
   [[nodiscard]] bool is_node_stopping() const {
-    return (task_signals_ != nullptr && task_signals_->is_halted) || is_leave_requested() ||
-           get_interrupt_count() > 0;
+    return (task_signals_ != nullptr && task_signals_->has_halted_since(restart_count_)) ||
+           is_leave_requested() || get_interrupt_count() > 0;
   }
 
   /// Does nothing without a piece. An exception fails the piece's instance.
@@ -343,6 +350,7 @@ class InstanceBag final : public WorkerBag {
   std::shared_ptr<const InstanceSet> instances_;
   WorkerService* service_;
   const TaskSignals* task_signals_ = nullptr;
+  std::uint64_t restart_count_ = 0;
   std::uint64_t program_hash_ = hash_bytes(get_program_fingerprint());
   std::uint64_t token_seed_ = generate_random_number();
   std::uint64_t token_word_count_ = 0;

@@ -142,14 +142,14 @@ FailureReporter::Membership FailureReporter::get_membership() {
   return membership_;
 }
 
-void FailureReporter::report_exception(TaskFailure failure) {
+void FailureReporter::report_exception(TaskFailure failure, bool follows_stop) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(has_exception_, true)) {
     return;
   }
   exception_thread_.post_operation([this, failure = std::move(failure), release_time = get_release_time(),
                                     start_time = get_execution_start_time(),
-                                    is_leaving = context_->get_workers().is_stopped()] {
+                                    is_leaving = follows_stop || context_->get_workers().is_stopped()] {
     // A signal can also interrupt a system call of the task.
     if (is_leaving || !wait_for_release(release_time, start_time) || find_signal_time(start_time) != never) {
       context_->log_event("task_abandoned", failure.cause);

@@ -45,7 +45,7 @@ class FailureReporter {
   void set_membership(Membership membership);
 
   /// Does not block.
-  void report_exception(TaskFailure failure);
+  void report_exception(TaskFailure failure, bool follows_stop);
 
   /// Returns the message of the first exception that has been saved since the last call.
   std::optional<std::string> take_exception_message();

@@ -79,7 +79,9 @@ WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
           .on_first_task = [this] { log_event("first_task"); },
           .on_all_workers_busy = [this] { log_event("all_workers_busy"); },
           .on_task_exception =
-              [this](TaskFailure failure) { failure_reporter_.report_exception(std::move(failure)); },
+              [this](TaskFailure failure, bool follows_stop) {
+                failure_reporter_.report_exception(std::move(failure), follows_stop);
+              },
           .on_process_lost =
               [this](const std::string& cause) {
                 log_event("worker_crashed", cause);

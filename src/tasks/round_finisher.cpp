@@ -7,8 +7,11 @@
 namespace lifeline::detail {
 namespace {
 
-void drop_chunks(Primary& primary, std::uint64_t phase_index) {
+void drop_chunks(Primary& primary, std::uint64_t phase_index, const SharedBytes& old_results) {
   Checkpoint checkpoint{.phase_index = phase_index, .progress = {.finishes_round = true}};
+  if (!old_results.empty()) {
+    checkpoint.progress.result_deltas.emplace_back(old_results.get_view());
+  }
   for (const auto& [id, chunk] : get_task_machine(primary).get_chunks()) {
     checkpoint.progress.removed_chunks.push_back(id);
     BytesView bytes = is_record_chunk(chunk) ? BytesView() : chunk.bytes.get_view();
@@ -29,10 +32,13 @@ void RoundFinisher::poll(Report& report) {
       continue;
     }
     if (view.is_round_finished) {
-      if (!is_settled(*primary) || !get_task_machine(*primary).get_chunks().empty()) {
+      if (is_settled(*primary) && get_task_machine(*primary).get_chunks().empty()) {
+        continue;
+      }
+      if (const std::optional<SharedBytes> old_results = poll_old_results(*primary)) {
         context_.trace_branch("chunks_dropped");
         get_task_machine(*primary).take_arrivals();
-        drop_chunks(*primary, phase_index);
+        drop_chunks(*primary, phase_index, *old_results);
       }
     } else if (!is_settled(*primary) && !std::exchange(has_seen_finish_, true)) {
       primary->call_after_commit([this, phase_index] {
@@ -45,6 +51,36 @@ void RoundFinisher::poll(Report& report) {
   if (!view.is_round_finished && finished_phase_count_ == phase_index + 1) {
     report.finished_phase_count = finished_phase_count_;
   }
+}
+
+std::optional<SharedBytes> RoundFinisher::poll_old_results(Primary& primary) {
+  std::vector<ChunkId> chunk_ids;
+  std::vector<SharedBytes> chunks;
+  for (const auto& [id, chunk] : get_task_machine(primary).get_chunks()) {
+    if (!is_record_chunk(chunk) &&
+        chunk.bytes.get_view().starts_with(static_cast<char>(ChunkKind::bag_and_result))) {
+      chunk_ids.push_back(id);
+      chunks.push_back(chunk.bytes);
+    }
+  }
+  if (chunks.empty()) {
+    return SharedBytes();
+  }
+  Extraction& extraction = extractions_[primary.get_config().id];
+  if (extraction.chunk_ids != chunk_ids) {
+    const std::optional<Phase> phase = phase_values_.poll_phase();
+    if (!phase) {
+      return std::nullopt;
+    }
+    context_.trace_branch("old_results_extracted");
+    extraction = {std::move(chunk_ids), workers_.start_result_extraction(*phase, chunks)};
+  }
+  const std::optional<PhaseOutcome> outcome = context_.retry_unless_ready(extraction.result());
+  if (!outcome) {
+    return std::nullopt;
+  }
+  extractions_.erase(primary.get_config().id);
+  return outcome->output;
 }
 
 bool RoundFinisher::is_settled(const Primary& primary) const {

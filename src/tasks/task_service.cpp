@@ -40,7 +40,7 @@ TaskService::TaskService(MemberContext& context, Messenger& messenger, Replicati
       spawns_(spawns),
       record_keeper_(context, spawns),
       drainer_(context, replication),
-      finisher_(context, replication),
+      finisher_(context, replication, workers, phase_values),
       speculation_(context) {
   messenger.register_handler(this, &TaskService::on_speculative_transfer);
   workers_.reset(context_.draw_number());

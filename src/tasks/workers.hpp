@@ -169,6 +169,14 @@ class Workers {
   /// string.
   virtual PendingValue<std::string> start_input_check() { return make_ready_value(std::string()); }
 
+  /// Combines the results in `chunks`, which have the kind `bag_and_result`. Only the user's `decode` can
+  /// find them. The `output` is an encoded partial result. Workers that never get such a chunk need not
+  /// implement it.
+  virtual PendingValue<PhaseOutcome> start_result_extraction(const Phase& /*phase*/,
+                                                             const std::vector<SharedBytes>& /*chunks*/) {
+    return {};
+  }
+
   /// R97: whether an interrupt has voided some of the workers' progress, so that only reset() lets them go
   /// on.
   [[nodiscard]] virtual bool needs_rollback() const { return false; }

@@ -84,7 +84,8 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   begin_phase(*phase_);
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
-  has_begun_phase_ = has_failure_ = false;
+  has_begun_phase_ = false;
+  requests_.has_failure_.store(false, relaxed);
   requests_.signals_->task_signals.is_halted.store(false, relaxed);
   invalidate_bags();
 }
@@ -138,7 +139,8 @@ void Scheduler::stop() {
 }
 
 void Scheduler::restart() {
-  requests_.signals_->task_signals.is_halted.store(has_failure_, relaxed);
+  ++requests_.signals_->task_signals.restart_count;
+  requests_.signals_->task_signals.is_halted = false;
 }
 
 WorkerLoad Scheduler::get_load() const {
@@ -190,8 +192,7 @@ bool Scheduler::publish(std::uint32_t thread_index, Publication publication, Nex
 bool Scheduler::fail_assignment(std::uint32_t thread_index) {
   const bool is_current = !requests_.is_stale(thread_index);
   if (is_current) {
-    has_failure_ = true;
-    requests_.signals_->task_signals.is_halted.store(true, relaxed);
+    requests_.has_failure_.store(true, relaxed);
     requests_.raise_signal();
   }
   clear_publication_request(thread_index);

@@ -160,7 +160,6 @@ class Scheduler {
   std::function<void()> pending_job_;
   std::uint64_t cache_epoch_ = 0;
   bool has_begun_phase_ = false;  ///< Since reset().
-  bool has_failure_ = false;      ///< fail_assignment() has halted the workers since reset().
   Duration task_duration_{};      ///< The mean in the latest publication that had tasks.
   std::uint32_t thief_worker_count_ = 0;
   std::uint32_t publication_request_count_ = 0;

@@ -119,7 +119,7 @@ PendingValue<std::vector<Bytes>> SharedScheduler::take_pending_deltas() {
     } catch (...) {  // The checkpoint never commits, so the job cannot finish.
       has_failed = true;
       invoke_callback(&WorkerPoolCallbacks::on_task_exception,
-                      TaskFailure{.cause = describe_current_exception()});
+                      TaskFailure{.cause = describe_current_exception()}, false);
       return std::nullopt;
     }
   };
@@ -202,10 +202,10 @@ std::optional<PublicationReceipt> SharedScheduler::publish(std::uint32_t thread_
   return receipt;
 }
 
-void SharedScheduler::report_exception(std::uint32_t thread_index, TaskFailure failure) {
+void SharedScheduler::report_exception(std::uint32_t thread_index, TaskFailure failure, bool follows_stop) {
   const bool is_current = begin_transaction()->fail_assignment(thread_index);
   if (is_current) {
-    invoke_callback(&WorkerPoolCallbacks::on_task_exception, std::move(failure));
+    invoke_callback(&WorkerPoolCallbacks::on_task_exception, std::move(failure), follows_stop);
   }
 }
 

@@ -111,7 +111,7 @@ class SharedScheduler final {
   }
 
   /// See Scheduler::fail_assignment.
-  void report_exception(std::uint32_t thread_index, TaskFailure failure);
+  void report_exception(std::uint32_t thread_index, TaskFailure failure, bool follows_stop = false);
 
   void report_lost_process(const ProcessLost& lost);
 

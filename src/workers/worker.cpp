@@ -170,6 +170,7 @@ void Worker::start_chunk(const Assignment& assignment) {
   origin_ = {.phase = assignment.phase.get(), .chunk = assignment.chunk};
   retry_plan_ = scheduler_->get_crash_history().find_retry_plan(origin_);
   has_crashed_chunk_ = retry_plan_.task_count > 0;
+  restart_count_ = requests_->get_task_signals().restart_count;
   origin_.may_end_process = may_end_process();
   if (phase_ != assignment.phase) {
     statistics_ = {};
@@ -283,7 +284,8 @@ void Worker::fail_assignment(std::string message) {
   TaskFailure failure = make_task_failure(std::move(message), &origin_);
   add_running_task(failure, &origin_);
   discard_bag();
-  scheduler_->report_exception(index_, std::move(failure));
+  scheduler_->report_exception(index_, std::move(failure),
+                               requests_->get_task_signals().has_halted_since(restart_count_));
 }
 
 /// R270: the pool still has the worker's last publication, and nothing of its later tasks. Their updates of
@@ -418,6 +420,7 @@ void Worker::run_batch(std::uint32_t signal) {
   }
   released_duration_ = {};
   origin_.max_task_count += condition.task_limit;
+  restart_count_ = requests_->get_task_signals().restart_count;
   origin_.running_bag = bag_.get();
   origin_.may_end_process = may_end_process();
   inspection_lock_.unlock();

@@ -94,6 +94,7 @@ class Worker final : private WaitListener {
   std::vector<EncodedBag> released_bags_;
   std::uint32_t claimed_share_count_ = 0;
   bool is_isolated_ = false;
+  std::uint64_t restart_count_ = 0;  ///< That of the TaskSignals before the current chunk or batch.
   RetryPlan retry_plan_;
   bool has_crashed_chunk_ = false;  ///< CrashHistory has the chunk of `origin_`.
   WorkStatistics statistics_;       ///< Since the last publication.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lifeline/detail/search_program.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
@@ -178,6 +179,17 @@ PendingValue<std::string> WorkerPool::start_input_check() {
       return error.what();
     }
   };
+}
+
+PendingValue<PhaseOutcome> WorkerPool::start_result_extraction(const Phase& phase,
+                                                               const std::vector<SharedBytes>& chunks) {
+  return compute_in_background([program = program_, phase, chunks] {
+    const std::unique_ptr<WorkerBag> bag = program->make_bag(phase, nullptr);
+    for (const SharedBytes& chunk : chunks) {
+      bag->load_chunk(chunk.get_view());
+    }
+    return PhaseOutcome{.output = SharedBytes(bag->take_result())};
+  });
 }
 
 bool WorkerPool::needs_rollback() const {

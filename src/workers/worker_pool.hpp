@@ -23,8 +23,9 @@ struct WorkerPoolCallbacks {
   std::function<void()> wake_network_thread;  ///< Node::poll is due.
   std::function<void()> on_first_task;        ///< Called once after each reset().
   std::function<void()> on_all_workers_busy;  ///< Every worker has had work. Called once after each reset().
-  /// User code threw an exception. The pool starts no further task until reset().
-  std::function<void(TaskFailure)> on_task_exception;
+  /// User code threw an exception. The pool starts no further task until reset(). With `follows_stop`, the
+  /// task may have seen is_leaving(), even if the workers have been restarted since.
+  std::function<void(TaskFailure, bool follows_stop)> on_task_exception;
   std::function<void(std::string cause)> on_process_lost;
   std::function<void()> request_checkpoint;
 };
@@ -84,6 +85,8 @@ class WorkerPool final : public Workers {
   [[nodiscard]] bool has_task_to_finish() const override;
   [[nodiscard]] bool has_held_progress() const override;
   PendingValue<std::string> start_input_check() override;
+  PendingValue<PhaseOutcome> start_result_extraction(const Phase& phase,
+                                                     const std::vector<SharedBytes>& chunks) override;
   [[nodiscard]] bool needs_rollback() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
   void set_pause_cause(PauseCause cause) override;

@@ -51,8 +51,10 @@ class WorkerRequests {
     return threads_[index].has_publication_request.load(relaxed);
   }
 
-  /// True after a stop or an exception.
-  [[nodiscard]] bool is_halted() const { return signals_->task_signals.is_halted.load(relaxed); }
+  /// True after a stop, an exception or an abandoned assignment. Tasks see only a stop.
+  [[nodiscard]] bool is_halted() const {
+    return signals_->task_signals.is_halted.load(relaxed) || has_failure_.load(relaxed);
+  }
   [[nodiscard]] const TaskSignals& get_task_signals() const { return signals_->task_signals; }
   void set_leave_deadline(WorkerClock::time_point deadline) {
     signals_->task_signals.leave_deadline.store(deadline, relaxed);
@@ -133,6 +135,7 @@ class WorkerRequests {
   // Busy workers read this cache line between batches, so it is rarely written.
   alignas(cache_line_size) std::shared_ptr<SharedSignals> signals_;
   std::atomic<bool> has_reserve_ = false;
+  std::atomic<bool> has_failure_ = false;  ///< Scheduler::fail_assignment has halted the workers.
   std::atomic<std::uint64_t> collection_count_ = 0;
   std::uint32_t worker_count_;
   std::vector<ThreadState> threads_;

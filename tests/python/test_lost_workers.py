@@ -156,3 +156,36 @@ class LookupsWithKills(lifeline.Search):
 
 def test_thread_that_ends_with_its_spare_process_loses_no_task():
     assert lifeline.run(LookupsWithKills(), nodes=3, workers=1, compare_with_caller=False).result == 1023
+
+
+class ObeysLeave(lifeline.Search):
+    """One task updates a record and waits for the kill of its worker. The other must see no leave."""
+
+    best = lifeline.MinimumRecord("best")
+
+    def make_root(self):
+        return "root"
+
+    def execute(self, task, context):
+        if task == "root":
+            context.spawn("update")
+            context.spawn("poll")
+            return
+        if task == "update":
+            self.best.propose(context, 1, None)
+            wait_for_release()
+        while not get_control_path("release").exists():
+            get_control_path("polling").touch()
+            if context.is_leaving():
+                raise RuntimeError("the solver was interrupted")
+        context.add(1)
+
+
+def test_kill_of_a_worker_is_no_leave_for_the_others(tmp_path):
+    job = lifeline.submit(ObeysLeave(), job_dir=tmp_path / "job", workers=2, compare_with_caller=False)
+    (pid,) = wait_until(list_blocked_pids, "the updating task")
+    wait_until(get_control_path("polling").exists, "the polling task")
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: len(list_blocked_pids()) > 1 or (job.directory / "result.json").exists(), "a rollback")
+    get_control_path("release").touch()
+    assert job.wait(120).result == 2

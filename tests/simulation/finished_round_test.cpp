@@ -30,6 +30,14 @@ TEST_P(FinishRules, EndsWithoutThePendingTasks) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(FinishRules, KeepsTheResultsInChunksOfRelease04) {
+  get_settings().workload.has_chunks_of_release_04 = true;
+  start_nodes(6);
+  wait_for_branch("old_results_extracted");
+  get_faults().crash_processes({get_non_voters().back()}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(FinishRules, UncommittedFinishDropsNoTask) {
   get_settings().workload.phase_task_counts = {1'000'000};
   start_nodes(6);

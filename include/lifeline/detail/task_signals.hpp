@@ -14,16 +14,22 @@ struct TaskSignals {
   using Clock = std::chrono::steady_clock;
   static constexpr Clock::time_point no_deadline = Clock::time_point::max();
 
-  std::atomic<bool> is_halted = false;   ///< The node starts no further task.
+  std::atomic<bool> is_halted = false;   ///< The node has stopped its workers for a leave or a suspension.
   std::atomic<bool> has_demand = false;  ///< A worker or a thief waits, and no chunk is available for it.
   /// That of the current Phase. The result of a task with another one is discarded.
   std::atomic<std::uint64_t> execution_number = 0;
   std::atomic<Clock::time_point> leave_deadline = no_deadline;
   std::atomic<std::uint64_t> publication_request_count = 0;  ///< One precedes each periodic checkpoint.
+  std::atomic<std::uint64_t> restart_count = 0;              ///< It grows before a stop is withdrawn.
 
   // Of the node's available chunks. These change often, and only a best-first search reads them.
   alignas(64) std::atomic<std::uint64_t> available_size = 0;  ///< Their memory, in bytes.
   std::atomic<std::uint64_t> earliest_priority = UINT64_MAX;
+
+  /// Whether a task that began at `old_restart_count` may have seen `is_halted`. This needs ordered accesses.
+  [[nodiscard]] bool has_halted_since(std::uint64_t old_restart_count) const {
+    return is_halted || restart_count != old_restart_count;
+  }
 };
 
 /// Keeps a task from splitting without end. Its parts may have to repeat its preparation.

@@ -268,11 +268,5 @@ TEST(ChunkPool, CombinedResultAppliesOnlyBeforeTheNextCollection) {
   EXPECT_THAT(pool.collect_progress().result_deltas, ElementsAre("3"));
 }
 
-TEST(ChunkResults, ResultOfAChunkOfRelease04IsKeptByFinish) {
-  const Bytes chunk = encode(ChunkKind::bag_and_result, std::vector{1, 2}, std::int64_t{7});
-  BytesView bytes = chunk;
-  expect_known_issue(take_chunk_result(bytes).empty(), "a shard cannot find the result behind the bag");
-}
-
 }  // namespace
 }  // namespace lifeline::detail

@@ -32,7 +32,9 @@ class PoolDriver {
         .on_first_task = [this] { record_event("first_task"); },
         .on_all_workers_busy = [this] { record_event("all_workers_busy"); },
         .on_task_exception =
-            [this](const TaskFailure& failure) { record_event("exception: " + failure.cause); }};
+            [this](const TaskFailure& failure, bool follows_stop) {
+              record_event((follows_stop ? "exception after a stop: " : "exception: ") + failure.cause);
+            }};
     pool_ = std::make_unique<WorkerPool>(program_, options);
     pool_->reset(next_origin_++);
   }

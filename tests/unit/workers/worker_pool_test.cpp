@@ -206,6 +206,44 @@ TEST(WorkerPool, ReportsAnExceptionAndNeverBecomesIdle) {
   EXPECT_FALSE(driver.get_pool().get_load().is_idle());
 }
 
+struct BlockedThrows {
+  using Task = int;
+  using Result = int;
+
+  [[nodiscard]] static Task make_root() { return 0; }
+
+  static void execute(Task /*task*/, Context<BlockedThrows>& context) {
+    const std::shared_ptr<Barrier> barrier = current_barrier;
+    barrier->block_task();
+    throw std::runtime_error(context.is_leaving() ? "leaving" : "staying");
+  }
+};
+
+TEST(WorkerPool, ExceptionFollowsAStopThatWasWithdrawnDuringItsTask) {
+  current_barrier = std::make_shared<Barrier>();
+  PoolDriver driver(load_program(BlockedThrows{}), 1);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.get_pool().stop();
+  driver.get_pool().restart();
+  current_barrier->release_tasks();
+  ASSERT_TRUE(driver.wait_for_event("exception after a stop: staying"));
+  driver.resume_from_commit();
+  EXPECT_TRUE(driver.wait_for_event("exception: staying"));
+}
+
+TEST(WorkerPool, ExtractsTheResultsOfChunksOfRelease04) {
+  PoolDriver driver(load_program(BlockedThrows{}), 0);
+  const PendingValue<PhaseOutcome> poll_outcome = driver.get_pool().start_result_extraction(
+      {}, {SharedBytes(encode(ChunkKind::bag_and_result, std::vector{1, 2}, 7)),
+           SharedBytes(encode(ChunkKind::bag_and_result, std::vector{3}, 30))});
+  std::optional<PhaseOutcome> outcome;
+  while (!(outcome = poll_outcome())) {
+    std::this_thread::yield();
+  }
+  EXPECT_EQ(outcome.value().output.get_view(), encode(ResultKind::search, 37));
+}
+
 /// Each task of a chain leaves one leaf on the stack, so the stack grows to the chain's length.
 struct ChainWithLeaves {
   std::uint32_t length = 0;
