@@ -18,7 +18,7 @@ The last is used, and the first and third together where it cannot be. A lambda 
 name, declaration and condition. Refusing `final` classes would close the remaining gap, a private member of one, but would break correct programs.
 
 A later attempt tried eight more expressions with GCC 12 and Clang 19, among them `object.name::member`, `object.~name()` and `object.operator name()` beside a type of that name. None told a `final` class with a private function
-from one without. An access error and an unknown name are the same substitution failure, those lookups ignore functions, and an unused inline function leaves no symbol. The gap needs reflection.
+from one without. An access error and an unknown name are the same substitution failure, those lookups ignore functions, and an unused inline function leaves no symbol. A third attempt tried six more, and found that GCC's `__builtin_offsetof` [refuses a private non-static function](bugs/private-function-of-final-class.md). The rest of the gap needs reflection.
 
 ## What the first build showed
 

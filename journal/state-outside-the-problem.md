@@ -41,15 +41,60 @@ With rounds, the first bag of a round makes it. A late bag of an earlier round m
 A `thread_local` variable needs a call on each worker, and a shared one forbids that. So a program that has any is scanned in its first call.
 
 **Wrong guesses.** The first version took every change of a `thread_local` variable for a table, and [refused or serialized a helper with scratch memory](bugs/make-root-with-scratch-is-refused.md).
-It also called `make_root` before the fork of the worker processes, which [then shared a solver's scratch file](bugs/make-root-runs-before-the-fork.md). With `is_thread_safe = false`, the call is therefore no part of the construction.
+It also called `make_root` before the fork of the worker processes, which [then shared a solver's scratch file](bugs/make-root-runs-before-the-fork.md). With worker processes, each of them therefore calls it after the fork.
+The node needs it for `combine`. Calling it there always would run a solver that may crash, so one worker tries it first, and reports whether it has written.
+
+## The root of a space with moves
+
+| Option | Outcome |
+|---|---|
+| Refuse a `make_root` that writes | Not built. One that assigns the same values again is right, and common. |
+| Always copy the first state | Not built. A state may point into itself, or hold the index of a solver for its worker, as the manual allows. |
+| Call it twice, and refuse if the second call writes | Not built. That refuses a start time, and the allocation of that solver. |
+| **Copy a plain state if the first call writes, and a second call in a forked child returns an equal state** | Chosen. It refuses nothing, and the child's second append is discarded. |
+
+A child that blocks, as on the OpenMP threads that it lacks, is killed after 2 s without CPU time, and each worker then calls `make_root` as before.
+The first version delayed the result by 1 s, from 0.3 s to 1.3 s, because the node took the child for [one of a task](child-processes.md).
+
+## Writes of set-up code
+
+| Option | Outcome |
+|---|---|
+| Refuse each write | Not built. Set-up code that counts or times its rounds, writes a log, or resets a counter of states is right. |
+| Send the changed bytes with the round | Not built. They may be pointers, descriptors, or the flag of a library that only this process has initialized. |
+| Protect the pages, to see whether tasks read them | Not built. The runtime's variables share those pages, and system calls would fail. |
+| **Refuse a changed variable that the machine code of the tasks loads, and neither stores nor passes by address** | Chosen. It follows the direct calls from `process_tasks`, and reads only the displacements of x86-64. |
+
+If `make_root` names the variable too, a forked child calls it with the old and the new value, so a `make_root` that copies the value from the round, or only prints it, is accepted.
+A program with a log, a history, a generator, a timer, counters, a locked cache and lazy tables was accepted. Its variants that set an integer, a `double`, a flag, an atomic, a field or the length of a vector were refused.
+
+An array is reached by its address, like a locked cache or the scratch memory of `--workers 1`. Watching whether tasks write it would make the refusal depend on which tasks the node has run, so arrays remain open.
+
+## Variables of instances
+
+| Option for `thread_local` variables | Outcome |
+|---|---|
+| Fail the job at a write | The first version. It refused scratch memory. |
+| Restore their initial bytes between instances | Not built. It leaks their blocks, or needs their destructors and the guards that they share with the runtime. |
+| **A new thread for each instance** | Chosen. A table that depends on the instance is then right too. |
+
+| Option for a function's constant | Outcome |
+|---|---|
+| Exempt all initializers | It restores the wrong answer of `static const auto table = build(n)`. |
+| Compare a sample of the instances | Not built. One instance with another `n` would get a wrong result. |
+| Fork at each instance's first use | Not built. Each access would call the guard's function, and a fork beside running workers inherits their locks. |
+| **Before the node joins, a child resets the guard for each instance, runs its first tasks, and compares the values** | Chosen. The running job then compares the table with that value. |
+
+Only numbers and vectors are compared, since the nodes of a map and the buffer of a string hold stale bytes. A stripped program stays refused: the runtime's threads change its sections, and a trial of the first tasks would miss a later write.
 
 ## Generators of the C library
 
 | Option | Outcome |
 |---|---|
 | Refuse `srand` in a parser | Not built. A parser that generates its instance into fields is right. |
-| Send the state with the problem | Not built. It changes the identity of such saved jobs, and with `srand(time(0))` no job could resume by its command. |
-| **Refuse a construction that draws from that state** | Chosen. The linker wraps the calls, so those of shared libraries are missed. |
+| Always send the state with the problem | Not built. It changes the identity of saved jobs whose parser generates the instance, and with `srand(time(0))` no job could resume by its command. |
+| Refuse a construction that draws from that state | The first version. It refused a `validate` and a `make_root` that both drew, without an effect on the result. |
+| **Send the state only if the construction draws from it** | Chosen. A saved job without it continues as it is. The linker wraps the calls, so those of shared libraries are missed. |
 
 ## `make_search` in a stripped program
 

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <lifeline/detail/derived_data.hpp>
 #include <memory>
 
 #include "ising/elimination.hpp"
@@ -27,6 +29,17 @@ void check_spin_count(SpinIndex spin_count, std::string_view subject, std::strin
     throw lifeline::InputError(fmt::format("{} has {} spins, but the limit is {} {}", subject, spin_count,
                                            max_dense_spin_count, condition));
   }
+}
+
+/// One tree repeats the search of the largest component for each state of the others that it cannot prune.
+bool fits_one_tree(const Instance& instance) {
+  constexpr std::size_t max_other_spin_count = 24;
+  std::size_t largest_size = 0;
+  for (const Component& component : find_components(instance)) {
+    largest_size = std::max(largest_size, component.spins.size());
+  }
+  return instance.spin_count <= max_dense_spin_count &&
+         instance.spin_count <= largest_size + max_other_spin_count;
 }
 
 }  // namespace
@@ -67,7 +80,7 @@ void Problem::validate() {
 }
 
 std::variant<Search, ComponentSearch> Problem::make_search() const {
-  if (separates_components) {
+  if (separates_components && !(lifeline::detail::is_constructing_instance() && fits_one_tree(instance))) {
     return ComponentSearch(instance, options, convention);
   }
   Options search_options = options;

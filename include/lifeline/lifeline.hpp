@@ -33,10 +33,11 @@
 //
 // `make_root` or `make_root_bag` runs once for a round in every process, so tasks may read the static
 // variables that it sets. In a search without rounds and set-up code, it runs and fails as the end of
-// `make_search`.
+// `make_search`. Worker processes call it after their fork.
 //
 // These names are reserved: such a member that is private, lacks `const` or has another signature is a
-// compile error. Only in a `final` class is a private one not detected.
+// compile error. Only in a `final` class is a private one not detected, if it is static or the compiler is
+// Clang.
 //
 // A node joins only if its *derived data*, which `make_search` computes, equals that of the founder.
 // Snapshots hold that fingerprint for later runs. Another build compares only the data.

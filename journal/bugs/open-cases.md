@@ -15,8 +15,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 | Trigger and symptom | Cause | Test |
 |---|---|---|
 | A job with `--hosts` resumes under a new build. Each machine but the first refuses the build, and `lifeline restart --accept-build` refuses its directory. | Each launcher records the build in its own directory, and `reopen_job` needs a run there. | `test_hosts_job_resumes_with_an_accepted_build_on_every_machine` |
-| `lifeline-ising --instances` with `--window` or `--best`, and a disconnected instance of any size. That instance fails with a message about rounds. | With a list, `Problem::validate` separates all components, and `ComponentSearch` has rounds. | `test_small_disconnected_ising_instance_lists_its_ground_states` |
-| A witness is a `std::string` that is not UTF-8. `--initial-solution` refuses the job's own result. | `read_json_text` does not invert the escape that `append_json_string` writes for such a byte. | `test_result_with_a_byte_string_witness_is_an_initial_solution` |
 | `printf %q` writes a file name outside ASCII into an instance file, in the C locale. The job exits 2, because it finds no such file. | `take_word` does not know the quoting `$'...'`. | `test_documented_instance_loop_accepts_a_file_name_outside_ascii` |
 | The file system has no hard links between directories, like BeeGFS before 7.4. About every third snapshot of a job with large unchanged objects fails. | `link_base_files` links from an earlier snapshot's directory, and reuse is tried again after each failure. | `test_snapshots_need_no_hard_link_between_directories` |
 | `lifeline status` after a kill of all nodes. It says only that no member answers, and not what is saved. | `print_status` lets `MembersExitedError` pass without `describe_saved_work`. | `test_status_names_the_saved_work_after_a_kill_of_all_nodes` |
@@ -27,8 +25,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 |---|---|---|
 | A monitor's mount of the job directory hangs, and the members are silent for 50 ms during a read. The monitor neither replies nor times out while the mount hangs. | `ObjectConnection::check_silence` rereads the directory on the thread of the connection. | `test_monitor_replies_while_its_job_directory_hangs` |
 | In a worker process, and so in Python, a long task follows tasks that have called `add`. Reads lack those updates until the long task ends, beyond 10 s. | `ProxyBag` cannot be inspected, so `publish_if_in_long_task` publishes nothing. | `test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s` |
-| A long list of `--best` or `--window` in a space with `get_key`. The time is quadratic in the list's length: minutes for 20,000 solutions. | The list of a keyed search is eager, so each new solution proposes the whole list. | `test_list_of_a_search_with_keys_takes_linear_time` |
-| A `Decision` with `apply_move` and `get_key` finds its solution. The job can run on for longer than it has searched. | `MoveStack` applies the whole path of each waiting state before the visitor sees that the search has stopped. | `test_decision_with_keys_applies_few_moves_after_its_solution` |
 
 ## Overload
 

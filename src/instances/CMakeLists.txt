@@ -1,5 +1,6 @@
 lifeline_add_layer(instances
   SOURCES
+    constant_tables.cpp
     dispatching_program.cpp
     instance_access.cpp
     instance_bag.cpp
@@ -8,5 +9,7 @@ lifeline_add_layer(instances
     instance_report.cpp
     instance_reporter.cpp
     instance_results.cpp
-    instance_set.cpp task_write_detector.cpp
+    instance_set.cpp
+    instance_thread.cpp
+    task_write_detector.cpp
   DEPENDS lifeline_storage lifeline_workers)

@@ -3,6 +3,7 @@
 #include "instances/instance_bag.hpp"
 #include "instances/instance_reporter.hpp"
 #include "lifeline/detail/search_program.hpp"
+#include "program/generator_states.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -64,10 +65,13 @@ class DispatchingProgram final : public Program {
       : prototype_(std::move(program)), active_(prototype_) {}
 
   void load_problem(BytesView problem) override {
-    if (!std::exchange(has_problem_, true) && InstanceList::is_encoded_list(problem)) {
+    if (std::exchange(has_problem_, true)) {
+      return;
+    }
+    if (InstanceList::is_encoded_list(problem)) {
       active_ = std::make_shared<InstanceProgram>(prototype_, problem);
     }
-    active_->load_problem(problem);
+    active_->load_problem(restore_generator_states(problem));
   }
 
   [[nodiscard]] Bytes encode_problem_input(BytesView problem) const override {
@@ -105,6 +109,8 @@ class DispatchingProgram final : public Program {
   // These depend on the problem.
 
   void construct_search() const override { active_->construct_search(); }
+  [[nodiscard]] bool has_deferred_root() const override { return active_->has_deferred_root(); }
+  void make_deferred_root() const override { active_->make_deferred_root(); }
   [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
     return active_->get_search_fingerprint();
   }

@@ -9,6 +9,7 @@
 
 #include "instances/instance_access.hpp"
 #include "instances/instance_results.hpp"
+#include "instances/instance_thread.hpp"
 #include "lifeline/detail/key_record.hpp"
 #include "lifeline/objects/record.hpp"
 #include "os/program_fingerprint.hpp"
@@ -94,9 +95,7 @@ struct Piece {
 class InstanceBag final : public WorkerBag {
  public:
   InstanceBag(std::shared_ptr<const InstanceSet> instances, WorkerService* service)
-      : instances_(std::move(instances)), service_(service) {
-    instances_->prepare_thread();
-  }
+      : instances_(std::move(instances)), service_(service) {}
 
   void load_chunk(BytesView chunk) override {
     check_invariant(is_empty(), "the bag of instances holds one chunk");
@@ -183,7 +182,9 @@ class InstanceBag final : public WorkerBag {
   }
 
   [[nodiscard]] BoundRank compute_bound() override {
-    return piece_ ? piece_->bag->compute_bound() : BoundRank::unbounded;
+    BoundRank bound = BoundRank::unbounded;
+    call_on_instance_thread([&] { bound = piece_->bag->compute_bound(); });
+    return bound;
   }
 
   [[nodiscard]] OrderRequest get_order_request() const override {
@@ -225,11 +226,26 @@ class InstanceBag final : public WorkerBag {
            is_leave_requested() || get_interrupt_count() > 0;
   }
 
-  /// Does nothing without a piece. An exception fails the piece's instance.
-  void call_user_code(const std::function<void()>& function) {
+  /// Does nothing without a piece.
+  void call_on_instance_thread(const std::function<void()>& function) {
     if (!piece_) {
       return;
     }
+    if (!instances_->needs_instance_threads()) {
+      return function();
+    }
+    if (std::exchange(thread_index_, piece_->header.index) != piece_->header.index || !thread_) {
+      thread_.emplace();
+    }
+    thread_->call_function(function);
+  }
+
+  /// Does nothing without a piece. An exception fails the piece's instance.
+  void call_user_code(const std::function<void()>& function) {
+    call_on_instance_thread([&] { call_or_fail_instance(function); });
+  }
+
+  void call_or_fail_instance(const std::function<void()>& function) {
     try {
       function();
     } catch (...) {
@@ -355,6 +371,8 @@ class InstanceBag final : public WorkerBag {
   std::uint64_t token_seed_ = generate_random_number();
   std::uint64_t token_word_count_ = 0;
   InstanceRange range_;
+  std::optional<InstanceThread> thread_;  ///< The piece's bag may point to its variables.
+  InstanceIndex thread_index_ = 0;        ///< The instance that `thread_` serves.
   std::unique_ptr<Piece> piece_;
   InstanceResults delta_;  ///< Since the last take_result().
 };

@@ -49,7 +49,8 @@ void InstanceSet::verify_samples() const {
     fingerprint = combine_search_fingerprints(fingerprint, verify_other_instances(verification, reads_files));
   }
   if (!verification.is_waived() && !has_one_search_per_process_ && get_count() > 1) {
-    task_write_detector_.emplace();
+    task_write_detector_.emplace(find_constant_tables(
+        get_count(), [this](InstanceIndex index) { return make_program(index, ProblemRole::instance); }));
   }
   const std::scoped_lock lock(mutex_);
   fingerprint_ = fingerprint;
@@ -88,10 +89,8 @@ std::uint64_t InstanceSet::verify_other_instances(const InstanceVerification& ve
   return fingerprint;
 }
 
-void InstanceSet::prepare_thread() const {
-  if (task_write_detector_) {
-    task_write_detector_->prepare_thread();
-  }
+bool InstanceSet::needs_instance_threads() const {
+  return task_write_detector_ && StaticVariables::has_thread_local_variables();
 }
 
 void InstanceSet::verify_task_writes() const {

@@ -31,9 +31,9 @@ class InstanceSet {
   /// Empty until verify_samples() has returned.
   [[nodiscard]] std::optional<std::uint64_t> find_fingerprint() const;
 
-  /// Precedes the tasks of the calling thread. Like the next function, it requires verify_samples().
-  void prepare_thread() const;
-  /// Throws InputError if a task has changed a static variable, or a thread_local one of the calling thread.
+  /// Whether each instance needs an InstanceThread. Like the next function, it requires verify_samples().
+  [[nodiscard]] bool needs_instance_threads() const;
+  /// Throws InputError if a task has changed a static variable.
   void verify_task_writes() const;
 
   /// Returns the program with its search. Throws the exception of `make_search`, or InputError if the search

@@ -65,6 +65,14 @@ Function* find_library_function(const char* name) {
   return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
 }
 
+/// In this namespace, its variable does not count as one of the program.
+auto* get_library_pthread_create() {
+  static auto* const function = &__pthread_create_2_1 != nullptr
+                                    ? &__pthread_create_2_1
+                                    : find_library_function<decltype(pthread_create)>("pthread_create");
+  return function;
+}
+
 [[noreturn]] void exit_immediately(const char* function_name, int exit_code) {
   on_exit_call(function_name);
   while (true) {
@@ -311,9 +319,7 @@ extern "C" {
 /// Without a signal stack, a thread that overflows its stack ends the process before any handler runs.
 [[gnu::weak]] int pthread_create(pthread_t* thread, const pthread_attr_t* attributes,
                                  void* (*function)(void*), void* argument) noexcept {
-  static const auto create_thread = &__pthread_create_2_1 != nullptr
-                                        ? &__pthread_create_2_1
-                                        : find_library_function<decltype(pthread_create)>("pthread_create");
+  auto* const create_thread = get_library_pthread_create();
   auto* const start = new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin};
   if (start == nullptr) {
     return EAGAIN;

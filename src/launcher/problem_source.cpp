@@ -101,6 +101,19 @@ void use_recorded_solution_path(const Program& program, NodeSettings& settings) 
   }
 }
 
+/// Returns that of the problem in the job directory, or an empty string.
+std::string find_recorded_fingerprint(const NodeSettings& settings) {
+  if (settings.job_directory.empty() || !settings.is_job_directory_current()) {
+    return {};
+  }
+  try {
+    const JobDirectory directory(settings.job_directory);
+    return directory.find_problem_fingerprint(directory.read_state());
+  } catch (const std::exception&) {
+    return {};  // The node reports the damage.
+  }
+}
+
 bool has_initial_solution(const Program& program, const ArgumentValues& values) {
   const std::vector<ArgumentDescription> arguments = program.describe_arguments();
   const auto option = std::ranges::find(arguments, "--initial-solution", &ArgumentDescription::name);
@@ -142,14 +155,31 @@ void parse_problem_arguments(Program& program, const ArgumentValues& values, Nod
   }
 }
 
-void verify_parsed_problem(Program& program, const ArgumentValues& values, const NodeSettings& settings,
+void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeSettings& settings,
                            bool has_nodes) {
+  Bytes& problem = settings.problem.value();
+  const bool has_instances = InstanceList::is_encoded_list(problem);
+  const Bytes generator_states = has_nodes ? encode_private_generators() : Bytes();
+  // A recorded job shows whether it needs the states. One of an earlier release continues without them.
+  const std::string fingerprint = generator_states.empty() ? "" : find_recorded_fingerprint(settings);
+  bool needs_states = !fingerprint.empty() && fingerprint == compute_fingerprint(problem + generator_states);
+  const bool is_recorded =
+      needs_states || (!fingerprint.empty() && fingerprint == compute_fingerprint(problem));
   // Only the search can refuse an initial solution, which must precede the job.
-  const bool is_required =
-      has_initial_solution(program, values) && !InstanceList::is_encoded_list(settings.problem.value());
+  const bool is_required = has_initial_solution(program, values) && !has_instances;
   // The machine of a job check need not be able to run the search.
   if (is_required || !settings.is_job_check) {
-    verify_construction(program, settings.problem.value(), has_nodes, is_required);
+    needs_states |= verify_construction(program, problem, has_nodes && !is_recorded, is_required);
+  }
+  if (needs_states && has_instances) {
+    throw InputError(
+        "--instances: `make_search` calls `rand`, `drand48` or a relative, whose state has changed in a "
+        "parser "
+        "of the arguments, in `validate`, or since the first call of `run_main`. All instances share that "
+        "state, so store the seed in a field of the problem, and use a generator such as std::mt19937");
+  }
+  if (needs_states) {
+    problem += generator_states;
   }
 }
 

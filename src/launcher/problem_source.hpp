@@ -16,7 +16,8 @@ void parse_instance_arguments(const Program& program, const std::string& path, c
                               NodeSettings& settings);
 
 /// Follows either of them, and constructs the search if that may refuse the problem. Throws InputError.
-void verify_parsed_problem(Program& program, const ArgumentValues& values, const NodeSettings& settings,
+/// It appends the states of the C library's generators to the problem if the nodes need them.
+void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeSettings& settings,
                            bool has_nodes);
 
 /// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.

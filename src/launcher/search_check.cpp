@@ -18,6 +18,7 @@
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/construction_check.hpp"
 #include "program/parser_check.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/json_members.hpp"
@@ -216,6 +217,7 @@ class SearchCheck {
                 arguments.begin()) = directory_.get_path() / "solutions";
     }
     problem_ = parse_with_static_check(program_, [&] { return program_.parse_problem(values); });
+    problem_ += encode_private_generators();
   }
 
   [[nodiscard]] SolutionDigest take_solution_digest(const std::string& name) const {

@@ -2,6 +2,7 @@ lifeline_add_layer(os
   SOURCES
     background_thread.cpp
     backtrace.cpp
+    code_references.cpp
     console.cpp
     control_groups.cpp
     crash_handler.cpp
@@ -13,6 +14,7 @@ lifeline_add_layer(os
     failure_description.cpp
     file_system.cpp
     files.cpp
+    forked_call.cpp
     heap_blocks.cpp
     import_redirection.cpp
     initial_memory.cpp

@@ -123,6 +123,16 @@ std::vector<std::string> ElfFile::list_imported_symbols() const {
   return names;
 }
 
+std::size_t ElfFile::get_thread_block_size() const {
+  for (std::size_t index = 0; index < header_.e_phnum; ++index) {
+    if (const auto segment = read_record<ElfW(Phdr)>(header_.e_phoff + (index * sizeof(ElfW(Phdr))));
+        segment.p_type == PT_TLS) {
+      return segment.p_memsz;
+    }
+  }
+  return 0;
+}
+
 std::vector<ElfFile::Variable> ElfFile::list_data_sections() const {
   std::vector<Variable> data_sections;
   const std::size_t names_offset =
@@ -147,6 +157,19 @@ std::vector<ElfFile::Variable> ElfFile::list_writable_variables(bool only_thread
     }
   });
   return variables;
+}
+
+std::vector<ElfFile::Function> ElfFile::list_functions() const {
+  std::vector<Function> functions;
+  visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && symbol.st_size > 0 &&
+        symbol.st_shndx < sections_.size()) {
+      const auto& section = sections_[symbol.st_shndx];
+      const BytesView code = get_tail(section.sh_offset + symbol.st_value - section.sh_addr);
+      functions.push_back({get_symbol_name(table, symbol), symbol.st_value, code.substr(0, symbol.st_size)});
+    }
+  });
+  return functions;
 }
 
 std::optional<std::string> ElfFile::find_function_name(std::uintptr_t address) const {

@@ -32,6 +32,12 @@ class ElfFile {
     bool is_thread_local = false;
   };
 
+  struct Function {
+    std::string name;
+    std::uintptr_t address = 0;  ///< Relative to the load address.
+    BytesView code;              ///< Points into this file.
+  };
+
   /// Throws std::system_error.
   explicit ElfFile(const std::filesystem::path& path);
 
@@ -43,6 +49,9 @@ class ElfFile {
   /// Returns the mangled name of the function that contains `address`, which is relative to the load address.
   [[nodiscard]] std::optional<std::string> find_function_name(std::uintptr_t address) const;
 
+  /// In a stripped file, it omits those that are not exported.
+  [[nodiscard]] std::vector<Function> list_functions() const;
+
   /// Returns the names of the symbols that another object must define.
   [[nodiscard]] std::vector<std::string> list_imported_symbols() const;
 
@@ -51,6 +60,9 @@ class ElfFile {
 
   /// In a stripped file, it omits those that are not exported.
   [[nodiscard]] std::vector<Variable> list_writable_variables(bool only_thread_local = false) const;
+
+  /// Returns the size of the block that holds the thread_local variables of one thread.
+  [[nodiscard]] std::size_t get_thread_block_size() const;
 
   /// Returns `.data` and `.bss`, as if each were one variable without a name.
   [[nodiscard]] std::vector<Variable> list_data_sections() const;

@@ -65,6 +65,10 @@ std::uintptr_t load_word(std::uintptr_t address) {
   return word;
 }
 
+void overwrite_memory(BytesView memory, BytesView value) {
+  value.copy(const_cast<char*>(memory.data()), memory.size());  // NOLINT(*-const-cast)
+}
+
 std::uintptr_t get_address(const void* pointer) {
   return reinterpret_cast<std::uintptr_t>(pointer);
 }

@@ -54,6 +54,9 @@ bool has_sanitizer();
 /// Returns the word at `address`, which must be readable.
 std::uintptr_t load_word(std::uintptr_t address);
 
+/// `memory` must be writable, and as large as `value`.
+void overwrite_memory(BytesView memory, BytesView value);
+
 std::uintptr_t get_address(const void* pointer);
 BytesView view_memory(std::uintptr_t address, std::size_t size);
 

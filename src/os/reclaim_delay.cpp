@@ -52,6 +52,17 @@ void forget_ended_children() {
   reaped_child_counter = get_reaped_child_counter();
 }
 
+void call_without_reclaim_delay(const std::function<void()>& run_child) {
+  {
+    const std::scoped_lock lock(own_children_mutex);
+    next_check_time = {};
+  }
+  std::ignore = get_release_time();  // It notes the earlier children.
+  run_child();
+  const std::scoped_lock lock(own_children_mutex);
+  reaped_child_counter = get_reaped_child_counter();
+}
+
 void add_release_time(Time time) {
   for (Time known_time = worker_release_time;
        known_time < time && !worker_release_time.compare_exchange_weak(known_time, time);) {

@@ -4,6 +4,8 @@
 // `reclaim_delay` after its latest child process. See journal/child-processes.md.
 #pragma once
 
+#include <functional>
+
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -17,6 +19,9 @@ Time get_release_time();
 
 /// The child processes that have ended by now, and after a fork those of the parent, delay nothing.
 void forget_ended_children();
+
+/// Calls `run_child`, which starts and reaps a child that delays nothing. No task may be running.
+void call_without_reclaim_delay(const std::function<void()>& run_child);
 
 /// Makes get_release_time() cover the output of a worker process, which has sent its own release time.
 void add_release_time(Time time);

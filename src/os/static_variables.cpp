@@ -214,6 +214,19 @@ StaticVariables StaticVariables::record_thread_values() {
   return values;
 }
 
+std::vector<ElfFile::Variable> StaticVariables::list_executable_variables() {
+  const StaticVariables values = list_variables(Scope::named_variables).value_or(StaticVariables());
+  const std::uintptr_t load_address = list_loaded_objects().front().dlpi_addr;
+  std::vector<ElfFile::Variable> variables;
+  for (const auto& [index, memory, hash] : values.variables_) {
+    if (const ElfFile::Variable& symbol = values.symbols_[index];
+        !symbol.is_thread_local && get_address(memory.data()) == load_address + symbol.address) {
+      variables.push_back(symbol);
+    }
+  }
+  return variables;
+}
+
 bool StaticVariables::has_only_sections() {
   const ElfFile executable(executable_link);
   return !has_sanitizer() && !executable.has_symbol_table() && !executable.list_imported_symbols().empty();
@@ -224,6 +237,12 @@ bool StaticVariables::has_thread_local_variables() {
     const std::optional<StaticVariables> values = list_variables(Scope::thread_locals);
     return values && !values->variables_.empty();
   }();
+  return has_variables;
+}
+
+bool StaticVariables::has_shared_variables() {
+  static const bool has_variables =
+      !list_variables(Scope::variables_or_sections).value_or(StaticVariables()).variables_.empty();
   return has_variables;
 }
 
@@ -244,8 +263,13 @@ std::optional<StaticVariables> StaticVariables::list_variables(Scope scope) {
   const std::vector<ProgramObject> objects = open_program_objects();
   const ElfFile& executable = objects.front().file;
   values.has_names_ = executable.has_symbol_table();
-  if ((!values.has_names_ && !accepts_sections) || executable.list_imported_symbols().empty()) {
+  if ((!values.has_names_ && scope == Scope::named_variables) || executable.list_imported_symbols().empty()) {
     return std::nullopt;
+  }
+  if (!values.has_names_ && scope == Scope::thread_locals) {
+    values.add_variable({.size = executable.get_thread_block_size(), .is_thread_local = true},
+                        get_address(objects.front().thread_block));
+    return values;
   }
   for (const ProgramObject& object : objects) {
     if (accepts_sections && &object != &objects.front() && !object.file.has_symbol_table()) {
@@ -277,9 +301,10 @@ void StaticVariables::add_variable(const ElfFile::Variable& variable, std::uintp
   symbols_.push_back(variable);
 }
 
-void StaticVariables::restrict_to_shared_memory() {
-  std::erase_if(variables_,
-                [this](const Region& variable) { return symbols_[variable.variable_index].is_thread_local; });
+void StaticVariables::restrict_to_shared_memory(const std::function<bool(const void*)>& is_kept) {
+  std::erase_if(variables_, [&](const Region& variable) {
+    return symbols_[variable.variable_index].is_thread_local || !is_kept(variable.memory.data());
+  });
   follows_later_blocks_ = false;
   update_values();
 }
@@ -331,7 +356,8 @@ std::optional<std::string> StaticVariables::find_unverifiable_variable() const {
 std::string StaticVariables::describe_variable(std::size_t index) const {
   const ElfFile::Variable& symbol = symbols_[index];
   if (symbol.name.empty()) {
-    return "a static variable of this stripped executable";
+    return fmt::format("a {} variable of this stripped executable",
+                       symbol.is_thread_local ? "thread_local" : "static");
   }
   const std::string name = boost::core::demangle(symbol.name.c_str());
   return symbol.is_thread_local

@@ -23,21 +23,28 @@ class StaticVariables {
   /// none of the runtime's threads is running.
   static std::optional<StaticVariables> record_values_or_sections();
 
-  /// Records only the calling thread's thread_local variables, as far as they are known.
+  /// Records only the calling thread's thread_local variables, as far as they are known. In a stripped
+  /// executable, that is their whole block, which includes the runtime's own.
   static StaticVariables record_thread_values();
+
+  /// Returns the variables of the executable that record_values() would include, except thread_local ones.
+  static std::vector<ElfFile::Variable> list_executable_variables();
 
   /// Whether the executable is stripped, and record_values_or_sections() can record it.
   static bool has_only_sections();
 
-  /// Whether record_values() would include a thread_local variable.
+  /// Whether record_thread_values() would record anything.
   static bool has_thread_local_variables();
+
+  /// Whether record_values_or_sections() would record anything.
+  static bool has_shared_variables();
 
   /// False if this holds sections.
   [[nodiscard]] bool has_names() const { return has_names_; }
 
   /// Keeps only what any thread may compare, at any later time: no thread_local variable, and no block that
-  /// the runtime may own.
-  void restrict_to_shared_memory();
+  /// the runtime may own. `is_kept` selects variables by their address.
+  void restrict_to_shared_memory(const std::function<bool(const void*)>& is_kept);
 
   /// Records the same variables again.
   void update_values();

@@ -56,6 +56,7 @@ struct SearchSummary {
   std::optional<std::uint64_t> fingerprint;
   bool is_best_first = false;
   bool may_have_set_static_variables = true;
+  bool has_deferred_root = false;
   bool is_forkable = true;  ///< Neither `main` nor `make_search` has left one of the ForkHazards.
 };
 
@@ -135,9 +136,12 @@ struct EvaluateProposal {
   std::string json_text;
 };
 
+/// The reply is an encoded bool: whether that call may have changed a static variable.
+struct MakeDeferredRoot {};
+
 using WorkerRequest =
     std::variant<MakeBag, LoadChunk, ProcessTasks, SplitShares, BagOperation, DescribeNextTask, FinishPhase,
-                 AbridgeResults, ReportProgress, EvaluateProposal>;
+                 AbridgeResults, ReportProgress, EvaluateProposal, MakeDeferredRoot>;
 
 /// The values of a WorkerBag's getters, which so need no round trip.
 struct BagStatus {

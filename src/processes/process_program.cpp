@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
-
 #include "lifeline/detail/search_program.hpp"
 #include "os/system.hpp"
 #include "processes/proxy_bag.hpp"
@@ -146,15 +144,23 @@ class ProxyProgram final : public ProcessProgram,
   }
 
  private:
-  /// Reducers and the operations of objects run in the node, and may read what `make_search` has set.
+  /// Reducers and the operations of objects run in the node, and may read what `make_search` and `make_root`
+  /// have set. A worker tries `make_root` first, since it may crash.
   void set_static_variables() const {
-    if (!summary_.may_have_set_static_variables || !runs_user_code_in_node(*program_)) {
+    const bool needs_root =
+        summary_.has_deferred_root && retry_after_crashes("`make_root`", [this] {
+          return decode<bool>(get_reply<Bytes>(pool_->acquire_process()->send_request(MakeDeferredRoot())));
+        });
+    if (!(summary_.may_have_set_static_variables || needs_root) || !runs_user_code_in_node(*program_)) {
       return;
     }
     const UserCodeLock lock;
     program_->construct_search();
     if (program_->get_search_fingerprint() != summary_.fingerprint) {
       throw InputError("`make_search` has derived different data in two processes of this node");
+    }
+    if (needs_root) {
+      program_->make_deferred_root();
     }
   }
 
@@ -189,8 +195,7 @@ class ProxyProgram final : public ProcessProgram,
 }  // namespace
 
 bool needs_worker_processes(const Program& program) {
-  const char* const setting = std::getenv("LIFELINE_WORKER_PROCESSES");  // NOLINT(concurrency-mt-unsafe)
-  return !program.is_thread_safe() || (setting != nullptr && std::string_view(setting) == "1");
+  return !program.is_thread_safe() || forces_worker_processes();
 }
 
 bool runs_user_code_in_node(const Program& program) {

@@ -128,6 +128,7 @@ class TemplateServer {
     connection_.send_message(SearchSummary{.fingerprint = program_->get_search_fingerprint(),
                                            .is_best_first = program_->is_best_first(),
                                            .may_have_set_static_variables = !has_excluded_static_writes(),
+                                           .has_deferred_root = program_->has_deferred_root(),
                                            .is_forkable = is_forkable});
   }
 

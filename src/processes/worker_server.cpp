@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "os/descendants.hpp"
+#include "os/heap_blocks.hpp"
 #include "os/import_redirection.hpp"
+#include "os/static_variables.hpp"
 #include "os/system.hpp"
 #include "processes/remote_access.hpp"
 #include "program/single_thread.hpp"
@@ -37,6 +39,9 @@ class WorkerServer {
       try {
         require_search(search_fingerprint);
         is_loading = false;
+        if (!std::holds_alternative<MakeDeferredRoot>(request) && program_->has_deferred_root()) {
+          program_->make_deferred_root();
+        }
         std::visit([&](const auto& content) { reply = serve_request(content); }, request);
       } catch (...) {
         connection_->send_current_exception(&origin_, is_loading);
@@ -118,6 +123,12 @@ class WorkerServer {
         break;
     }
     return add_status(std::move(reply));
+  }
+
+  Bytes serve_request(const MakeDeferredRoot& /*request*/) const {
+    const std::optional<StaticVariables> values = StaticVariables::record_values_or_sections();
+    program_->make_deferred_root();
+    return encode(!values || has_sanitizer() || values->find_changed_variable());
   }
 
   Bytes serve_request(const DescribeNextTask& /*request*/) const { return bag_->describe_next_task(); }

@@ -4,6 +4,7 @@ lifeline_add_layer(program
     background_accumulator.cpp
     construction_check.cpp
     derived_data.cpp
+    generator_states.cpp
     input_file.cpp
     json.cpp
     json_reader.cpp
@@ -17,8 +18,11 @@ lifeline_add_layer(program
     sequential.cpp
     sequential_progress.cpp
     set_up_bag.cpp
+    set_up_check.cpp
     solution_path.cpp
     spawn_comparison.cpp
+    task_code.cpp
+    task_scope.cpp
     thread_workers.cpp
     tree_sampler.cpp
     writer_detector.cpp

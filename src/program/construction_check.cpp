@@ -1,7 +1,5 @@
 #include "program/construction_check.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -13,11 +11,10 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::array generator_names{"`rand` or `random`", "`drand48`, `lrand48` or `mrand48`"};
+constexpr std::size_t generator_count = 2;
 
 std::atomic<bool> has_undeclared_search = false;
-LIFELINE_RUNTIME_SECTION constinit std::array<std::atomic<bool>, generator_names.size()>
-    is_generator_changed{};
+LIFELINE_RUNTIME_SECTION constinit std::array<std::atomic<bool>, generator_count> is_generator_changed{};
 
 class Verification;
 constinit thread_local Verification* current_verification = nullptr;
@@ -39,23 +36,15 @@ class Verification {
     if (is_seed) {
       is_private_[index] = false;
     } else if (is_private_[index]) {
-      used_generator_name_ = generator_names[index];
+      has_private_draw_ = true;
     }
   }
 
-  void verify_generators() const {
-    if (used_generator_name_ != nullptr) {
-      throw InputError(fmt::format(
-          "`make_search` or `make_root` calls {}, whose state has changed in a parser of the arguments, in "
-          "`validate`, or since the first call of `run_main`. The nodes would lack that state, so store the "
-          "seed in a field of the problem, and seed the generator in `make_search`",
-          used_generator_name_));
-    }
-  }
+  [[nodiscard]] bool has_private_draw() const { return has_private_draw_; }
 
  private:
-  std::array<bool, generator_names.size()> is_private_{};  ///< The nodes lack the generator's state.
-  const char* used_generator_name_ = nullptr;
+  std::array<bool, generator_count> is_private_{};  ///< The nodes lack the generator's state.
+  bool has_private_draw_ = false;
 };
 
 }  // namespace
@@ -78,15 +67,25 @@ void mark_initial_generators() {
   std::ranges::fill(is_generator_changed, false);
 }
 
-void verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required) {
+Bytes encode_private_generators() {
+  const auto& [is_random_changed, is_rand48_changed] = is_generator_changed;
+  return is_random_changed || is_rand48_changed
+             ? encode_generator_states(is_random_changed, is_rand48_changed)
+             : Bytes();
+}
+
+bool verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required) {
   Verification verification(has_nodes);  // NOLINT(misc-const-correctness): the generators' calls change it.
   if (!is_required && !verification.has_private_generator() &&
       !(has_undeclared_search && StaticVariables::has_only_sections())) {
-    return;
+    return false;
   }
   program.load_problem(problem);
   try {
     program.construct_search();
+    if (verification.has_private_generator() && program.has_deferred_root()) {
+      program.make_deferred_root();
+    }
   } catch (const InputError&) {
     throw;
   } catch (const std::exception&) {
@@ -94,7 +93,7 @@ void verify_construction(Program& program, BytesView problem, bool has_nodes, bo
       throw;
     }
   }
-  verification.verify_generators();
+  return verification.has_private_draw();
 }
 
 bool is_verifying_construction() {

@@ -2,14 +2,10 @@
 // (journal/state-outside-the-problem.md).
 #pragma once
 
-#include <cstdint>
-
 #include "lifeline/detail/program.hpp"
+#include "program/generator_states.hpp"
 
 namespace lifeline::detail {
-
-/// Those of `rand` and `random`, and of `drand48` and its relatives.
-enum class LibraryGenerator : std::uint8_t { random, rand48 };
 
 /// Precedes each call that seeds `generator` or draws from it. Thread-safe.
 void note_generator_call(LibraryGenerator generator, bool is_seed);
@@ -18,10 +14,14 @@ void note_generator_call(LibraryGenerator generator, bool is_seed);
 /// time.
 void mark_initial_generators();
 
+/// Returns the states that a parser or a later part of `main` has left in generators, as a suffix for the
+/// problem. It is empty if the nodes have them.
+Bytes encode_private_generators();
+
 /// Constructs the search if `is_required`, or if one of the checks applies, and throws InputError if one
-/// fails. With `has_nodes`, the construction must not depend on the state that a parser or a later part of
-/// `main` has left in a generator. No other thread of the runtime may be running.
-void verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required);
+/// fails. With `has_nodes`, it returns whether the construction has drawn from a private generator. No other
+/// thread of the runtime may be running.
+[[nodiscard]] bool verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required);
 
 /// Whether the calling thread is inside verify_construction().
 bool is_verifying_construction();

@@ -30,6 +30,7 @@ constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 
 std::atomic<bool> has_passed_static_check = false;
 thread_local InstanceVerification* current_verification = nullptr;
+constinit thread_local ProblemRole constructed_role = ProblemRole::job;
 constinit thread_local std::uint64_t file_mapping_count = 0;
 
 [[noreturn]] void require_static_declaration(std::string_view cause) {
@@ -57,6 +58,7 @@ std::variant<StaticVariables, std::string> record_static_variables() {
 void call_and_publish_environment(const std::function<void()>& make_search, ProblemRole role) {
   adopt_floating_point_environment();
   const int rounding_mode = std::fegetround();
+  constructed_role = role;
   make_search();
   if (role != ProblemRole::instance) {
     publish_floating_point_environment();
@@ -145,6 +147,10 @@ void call_with_static_check(const std::function<void()>& make_search, const std:
   make_root();
   has_passed_static_check =
       std::fegetround() == rounding_mode && !std::get<StaticVariables>(values).find_changed_variable();
+}
+
+bool is_constructing_instance() {
+  return constructed_role != ProblemRole::job;
 }
 
 void prepare_user_thread() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "lifeline/detail/text_file.hpp"
@@ -17,6 +18,23 @@ constexpr std::size_t max_nesting_depth = 1000;
 /// than a double.
 using WideJson =
     nlohmann::basic_json<std::map, std::vector, std::string, bool, std::int64_t, std::uint64_t, long double>;
+
+/// The inverse of escape_invalid_bytes() in json.cpp.
+std::string unescape_invalid_bytes(std::string_view text) {
+  constexpr std::string_view marker = "\xEF\xBF\xBD";
+  constexpr std::size_t digit_count = 2;
+  std::string bytes;
+  for (std::size_t offset = text.find(marker); offset != std::string_view::npos; offset = text.find(marker)) {
+    const std::string_view digits = text.substr(offset + marker.size(), digit_count);
+    unsigned char byte = 0;
+    std::from_chars(digits.begin(), digits.end(), byte, 16);
+    const bool is_escape = byte >= 0x80;
+    (bytes += text.substr(0, offset)) +=
+        is_escape ? std::string(1, static_cast<char>(byte)) : std::string(marker);
+    text.remove_prefix(offset + marker.size() + (is_escape ? digit_count : 0));
+  }
+  return bytes += text;
+}
 
 /// Builds a JsonValue. nlohmann::json would round numbers of more than 64 bits.
 class JsonBuilder final : public WideJson::json_sax_t {
@@ -34,14 +52,16 @@ class JsonBuilder final : public WideJson::json_sax_t {
   bool number_float(long double /*value*/, const std::string& text) override {
     return add_value({json_kind::fraction, text});
   }
-  bool string(std::string& text) override { return add_value({json_kind::string, text}); }
+  bool string(std::string& text) override {
+    return add_value({json_kind::string, unescape_invalid_bytes(text)});
+  }
   bool binary(WideJson::binary_t& /*value*/) override { return false; }
   bool start_object(std::size_t /*count*/) override { return open_value(json_kind::object); }
   bool start_array(std::size_t /*count*/) override { return open_value(json_kind::array); }
   bool end_object() override { return end_array(); }
 
   bool key(std::string& text) override {
-    open_values_.back().keys.push_back(text);
+    open_values_.back().keys.push_back(unescape_invalid_bytes(text));
     return true;
   }
 

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "lifeline/skeletons/shared_solution_list.hpp"
 #include "program/spawn_comparison.hpp"
 
 namespace lifeline::detail {
@@ -147,6 +148,7 @@ RollbackScope parse_rollback_scope(std::string_view text) {
 }
 
 std::unique_ptr<WorkerBag> RepeatingProgram::make_bag(const Phase& phase, WorkerService* /*service*/) const {
+  repeats_tasks = true;
   access_->begin_phase(phase);
   std::unique_ptr<WorkerBag> bag = program_->make_bag(phase, access_.get());
   // The operations of set-up code take effect once, so a repetition sees nothing new.

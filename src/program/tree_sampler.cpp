@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "program/task_scope.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -74,6 +75,7 @@ bool TreeSampler::expand_bag(const WeightedBag& parent) {
   static thread_local TaskOrigin origin;
   origin = {.phase = &sample_.phase, .chunk = parent.bytes, .max_task_count = 1};
   const UserCodeScope scope(origin);
+  const TaskScope task_scope;
   const std::unique_ptr<WorkerBag> bag = program_->make_bag(sample_.phase, sample_.service);
   if (bag->is_set_up()) {
     return false;

@@ -7,6 +7,7 @@
 
 #include "program/mapped_files.hpp"
 #include "program/merge_duration.hpp"
+#include "program/task_scope.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -151,6 +152,7 @@ std::optional<Bytes> Worker::take_completed_updates() {
 void Worker::run_assignment(Assignment assignment) {
   while (true) {
     try {
+      const TaskScope scope;
       start_chunk(assignment);
       return run_bag();
     } catch (const ProcessLost& lost) {

@@ -61,6 +61,7 @@ lifeline_add_program(saturating-search NO_INSTALL SOURCES saturating_search.cpp 
 lifeline_add_program(hosted-search NO_INSTALL SOURCES hosted_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(ported-search NO_INSTALL SOURCES ported_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(root-helper-search NO_INSTALL SOURCES root_helper_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(round-state-search NO_INSTALL SOURCES round_state_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(child-output-search NO_INSTALL SOURCES child_output_search.cpp DEPENDS lifeline::lifeline)
 find_package(OpenMP QUIET)
 lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_search.cpp

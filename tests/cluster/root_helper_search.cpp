@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <lifeline/lifeline.hpp>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct Leaves {
 
   bool has_solver = false;
   bool has_table = false;
+  bool has_map = false;
   bool has_scratch = false;
   bool has_random_input = false;
   bool has_random_root = false;
@@ -37,6 +39,7 @@ struct Leaves {
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add_flag("--solver", "The helper calls a solver with a scratch file", has_solver);
     arguments.add_flag("--table", "The helper has a constant table", has_table);
+    arguments.add_flag("--map", "The helper has a constant map", has_map);
     arguments.add_flag("--scratch", "The helper has thread_local scratch memory", has_scratch);
     arguments.add_flag("--random-input", "`validate` calls `rand`", has_random_input);
     arguments.add_flag("--random-root", "`make_root` calls `rand`", has_random_root);
@@ -54,6 +57,10 @@ struct Leaves {
     if (has_table) {
       static const std::vector<long> table(64, 1);
       weight *= table.back();
+    }
+    if (has_map) {
+      static const std::map<int, long> units{{0, 1}};
+      weight *= units.at(0);
     }
     if (has_scratch) {
       thread_local std::vector<long> scratch;

@@ -30,3 +30,20 @@ def test_each_mistake_gives_its_error(compiler):
         return next((text for text in expected if text in error.partition("lifeline: ")[2]), error)
 
     assert collections.Counter(map(find_expected_text, list_errors(compiler))) == expected
+
+
+FINAL_PROBLEM = """
+#include <lifeline/detail/members.hpp>
+class Problem final {{ void {name}() const; }};
+template <typename T> constexpr bool lacks_validate = LIFELINE_IS_ABSENT_OR(T, validate, false);
+static_assert(lacks_validate<Problem> && lacks_validate<int>);
+"""
+
+
+@pytest.mark.skipif(shutil.which("g++") is None, reason="needs g++")
+@pytest.mark.parametrize("name", ["validate", "check_input"])
+def test_gcc_refuses_a_private_function_with_a_reserved_name_in_a_final_class(name):
+    command = ["g++", "-std=c++20", "-fsyntax-only", f"-I{INCLUDE_DIRECTORY}", "-xc++", "-"]
+    source = FINAL_PROBLEM.format(name=name)
+    process = subprocess.run(command, input=source, capture_output=True, text=True, check=False)
+    assert (process.returncode != 0) == ("member function" in process.stderr) == (name == "validate")

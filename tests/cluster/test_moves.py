@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from outages.known_issues.limit_job import get_call_count, read_printed_result, select_limit_search
 from processes import BIN_DIRECTORY
 
 PROGRAM = "lifeline-move-search"
@@ -52,3 +53,11 @@ def test_replay_names_the_path_of_the_failing_state(cluster):
     process.assert_exit_code(1)
     assert "exception of the straight walk" in process.read_stderr()
     assert f"task: {STRAIGHT_WALK}" in process.read_stderr()
+
+
+def test_decision_with_keys_applies_few_moves_after_its_solution(cluster):
+    select_limit_search(cluster, "sequences")
+    move_count = 20_000
+    launcher = cluster.start_launcher("--workers", 1, "--json", move_count, "--keys")
+    assert read_printed_result(launcher)["witness"]
+    assert get_call_count(cluster, "moves") - move_count <= move_count // 10

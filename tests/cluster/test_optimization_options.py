@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from outages.known_issues.limit_job import read_printed_result, select_limit_search
 from solver_instances import make_hamming_graph, make_partition_spin_glass, make_planted_knapsack
 from test_solvers import run_job, run_with_faults
 
@@ -91,3 +92,23 @@ def test_best_solutions_under_churn_and_crashes(cluster):
     window = solutions[-1]["value"] - instance.optimum
     expected = run_job(cluster, instance.program, path, "--window", window)["result"]["solutions"]
     assert len(solutions) == 20 and solutions == expected[:20]
+
+
+def test_result_with_a_byte_string_witness_is_an_initial_solution(cluster):
+    select_limit_search(cluster, "paths")
+    command = [cluster.program, "run", "--workers", 1, "--json", 3, "--witness-byte", 200]
+    first = cluster.run_process(*command)
+    assert read_printed_result(first)["optimum"] == 0
+    second = cluster.run_process(*command, "--initial-solution", first.stdout_path)
+    assert read_printed_result(second)["witness"] == read_printed_result(first)["witness"]
+
+
+@pytest.mark.parametrize("options", [["--window", 0], ["--window", 2], ["--best", 5]])
+@pytest.mark.parametrize("sample", ["4 3\n1 2 1\n2 3 1\n1 3 1\n", "7 4\n2 3 1\n3 4 -2\n5 6 1\n2 4 1\n"])
+def test_disconnected_ising_instance_has_the_list_of_its_own_job(cluster, sample, options):
+    (cluster.directory / "sample.txt").write_text(sample)
+    (cluster.directory / "instances.txt").write_text("sample.txt\n")
+    command = ["lifeline-ising", "run", "--workers", 1, "--json", *options]
+    expected_result = read_printed_result(cluster.run_process(*command, "sample.txt"))
+    (line,) = read_printed_result(cluster.run_process(*command, "--instances", "instances.txt"))["instances"]
+    assert line["result"] == expected_result

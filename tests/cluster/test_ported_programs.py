@@ -12,6 +12,7 @@ from processes import BIN_DIRECTORY, wait_until
 
 PROGRAM = "ported-search"
 RUN = ["run", "--nodes", 2, "--workers", 1]
+SEEDED_WEIGHT = 77  # The first `rand() % 100` of glibc after `srand(7)`.
 STORED_NOTICE = "this is its stored"
 
 
@@ -57,12 +58,33 @@ def test_parser_that_writes_inside_a_static_initializer_is_refused(cluster):
     assert_refusal(process, 2, "global_weight` has changed in a parser")
 
 
-@pytest.mark.parametrize("command", [RUN, ["node", "--job-dir", "job"]])
-def test_search_that_draws_from_the_seed_of_a_parser_is_refused(cluster, program, command):
-    arguments = [4, "--storage", write_file(cluster, "storage", "seed"), "--library"]
-    assert_refusal(cluster.run_process(program, *command, *arguments, "drawing"), 2, "calls `rand`")
-    reference = cluster.run_process(program, "sequential", *arguments, "drawing")
-    assert_output(cluster.run_process(program, *command, *arguments, "reseeding"), reference.read_stdout())
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+@pytest.mark.parametrize("library", ["drawing", "reseeding"])
+def test_search_draws_from_the_seed_of_a_parser(cluster, monkeypatch, program, library, has_worker_processes):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", str(int(has_worker_processes)))
+    arguments = [4, "--storage", write_file(cluster, "storage", "seed"), "--library", library]
+    assert_output(cluster.run_process(program, "sequential", *arguments), f"{16 * SEEDED_WEIGHT}\n")
+    for _ in range(2):  # The second command finds the result.
+        process = cluster.run_process(program, *RUN, "--job-dir", "job", *arguments)
+        assert_output(process, f"{16 * SEEDED_WEIGHT}\n")
+
+
+def test_joiner_draws_from_the_seed_of_the_founder(cluster):
+    arguments = [4, "--storage", write_file(cluster, "storage", "seed"), "--library", "drawing"]
+    cluster.start_node(*arguments, worker_count=0).wait_for_event("joined")
+    cluster.start_node(*arguments, worker_count=0).wait_for_event("joined")
+    cluster.start_node()
+    assert cluster.wait_for_result()["result"] == 16 * SEEDED_WEIGHT
+
+
+def test_instances_that_draw_from_the_seed_of_a_parser_are_refused(cluster):
+    write_file(cluster, "storage", "seed")
+    instances = write_file(cluster, "instances", "4 --storage storage --library drawing\n" * 2)
+    assert_refusal(cluster.run_process(PROGRAM, *RUN, "--instances", instances), 2, "calls `rand`")
+
+
+def test_validate_and_make_root_may_both_call_rand(cluster):
+    assert_output(cluster.run_process("root-helper-search", *RUN, "--random-root", "--random-input"), "16\n")
 
 
 @pytest.mark.parametrize("has_worker_processes", [False, True])
@@ -161,12 +183,16 @@ def test_main_that_reads_standard_input_is_refused(cluster, monkeypatch):
     [
         ("global_sweep", "global_weight` has changed"),
         ("rounding_sweep", "the rounding mode has changed"),
-        ("seed_sweep", "calls `rand`"),
     ],
 )
 def test_later_job_is_refused_if_main_has_changed_its_state(cluster, monkeypatch, form, cause):
     monkeypatch.setenv("MAIN_FORM", form)
     assert_refusal(cluster.run_process(PROGRAM), 2, cause, "16\nbetween the jobs\n")
+
+
+def test_later_job_draws_from_the_seed_of_main(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "seed_sweep")
+    assert_output(cluster.run_process(PROGRAM), f"16\nbetween the jobs\n{32 * (SEEDED_WEIGHT + 1)}\n")
 
 
 @pytest.mark.parametrize("has_worker_processes", [False, True])
@@ -248,27 +274,49 @@ def test_declared_thread_local_variable_is_refused(cluster, monkeypatch):
 
 
 @pytest.mark.parametrize("command", [["sequential"], RUN])
-@pytest.mark.parametrize(
-    ("form", "variable"),
-    [("lazy_table", "::table`"), ("declared_lazy_table", "::table`"), ("thread_table", "thread_weight`")],
-)
+@pytest.mark.parametrize("form", ["lazy_table", "declared_lazy_table"])
+@pytest.mark.parametrize("lines", ["2\n3\n5\n", "2\n" * 50 + "3\n" + "2\n" * 50], ids=["all", "one"])
 def test_instances_do_not_share_a_table_that_a_task_builds(
-    cluster, monkeypatch, program, command, form, variable
+    cluster, monkeypatch, program, command, form, lines
 ):
     monkeypatch.setenv("MAIN_FORM", form)
-    instances = write_file(cluster, "instances", "2\n3\n5\n")
+    instances = write_file(cluster, "instances", lines)
     refused = cluster.run_process(program, *command, "--instances", instances)
     assert refused.get_exit_code() in (1, 2)
-    for cause in [variable, "has changed in a task"] if program == PROGRAM else ["is stripped"]:
+    for cause in ["::table`", "has changed in a task"] if program == PROGRAM else ["is stripped"]:
         assert cause in refused.read_stderr()
+
+
+def run_instances(cluster, program, command, lines):
+    path = write_file(cluster, "lines", lines)
+    process = cluster.run_process(program, *command, "--json", "--instances", path)
+    process.assert_exit_code(0)
+    return [line["result"] for line in json.loads(process.read_stdout())["result"]["instances"]]
+
+
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+def test_each_instance_has_its_own_thread_local_variables(
+    cluster, monkeypatch, command, has_worker_processes
+):
+    monkeypatch.setenv("MAIN_FORM", "thread_table")
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", str(int(has_worker_processes)))
+    weights = list(range(1, 200))
+    assert run_instances(cluster, PROGRAM, command, "".join(f"{weight}\n" for weight in weights)) == weights
+
+
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+@pytest.mark.parametrize(
+    "lines", ["--scratch\n" * 3, "--table\n" * 3, "--scratch\n--table --scratch\n--table\n"]
+)
+def test_instances_may_use_scratch_memory_and_constant_tables(cluster, command, lines):
+    assert run_instances(cluster, "root-helper-search", command, lines) == [16] * 3
 
 
 @pytest.mark.parametrize("command", [["sequential"], RUN])
 def test_instances_may_declare_that_their_tables_are_constant(cluster, monkeypatch, program, command):
     monkeypatch.setenv("MAIN_FORM", "constant_lazy_table")
-    instances = ["--json", "--instances", write_file(cluster, "instances", "2\n3\n5\n")]
-    document = json.loads(cluster.run_process(program, *command, *instances).read_stdout())
-    assert [line["result"] for line in document["result"]["instances"]] == [2, 3, 5]
+    assert run_instances(cluster, program, command, "2\n3\n5\n") == [2, 3, 5]
 
 
 @pytest.mark.parametrize("library", ["reading", "mapping"])

@@ -1,4 +1,7 @@
 // A skeleton without `get_derived_data`, whose `make_search` reads the file `weight` into a variable.
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <chrono>
@@ -79,21 +82,45 @@ struct WeightSum {
   }
 };
 
-/// Adds the length of a table for each of the 511 states of a tree with moves.
+struct PlainState {
+  int depth = 0;
+  int slot_index = -1;
+};
+
+struct PointerState {
+  int depth = 0;
+  int slot_index = -1;
+  const int* unused_pointer = nullptr;
+
+  bool operator==(const PointerState&) const = default;
+};
+
+/// Adds the length of a table for each of the 511 states of a tree with moves, unless two threads share a
+/// slot.
+template <typename StateType>
 struct TableLengthSum {
-  using State = int;  ///< The depth.
+  using State = StateType;
   using Move = int;
   using Result = std::int64_t;
 
   bool is_appending = false;
+  bool has_slots = false;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add_flag("--append", "`make_root` fills the table, instead of `make_search`", is_appending);
+    arguments.add_flag("--slot", "`make_root` allocates a slot for its state", has_slots);
   }
 
   static std::atomic<int>& get_length() {
     static std::atomic<int> length = 0;
     return length;
+  }
+
+  static bool take_slot(int index) {
+    static std::array<std::atomic<pid_t>, 1024> thread_ids{};
+    const auto thread_id = static_cast<pid_t>(::syscall(SYS_gettid));
+    const pid_t previous_id = thread_ids.at(index).exchange(thread_id);
+    return previous_id == 0 || previous_id == thread_id;
   }
 
   [[nodiscard]] static auto get_derived_data() { return std::tie(); }
@@ -104,20 +131,21 @@ struct TableLengthSum {
   }
 
   [[nodiscard]] State make_root() const {
+    static std::atomic<int> slot_count = 0;
     get_length() += is_appending ? 1 : 0;
-    return 0;
+    return {.slot_index = has_slots ? slot_count++ : -1};
   }
 
-  static int make_cursor(const State& depth) { return depth < 8 ? 2 : 0; }
-  static bool make_next_move(const State& /*depth*/, int& cursor, Move& move) {
+  static int make_cursor(const State& state) { return state.depth < 8 ? 2 : 0; }
+  static bool make_next_move(const State& /*state*/, int& cursor, Move& move) {
     return (move = cursor--) > 0;
   }
-  static void apply_move(State& depth, const Move& /*move*/) { ++depth; }
-  static void undo_move(State& depth, const Move& /*move*/) { --depth; }
+  static void apply_move(State& state, const Move& /*move*/) { ++state.depth; }
+  static void undo_move(State& state, const Move& /*move*/) { --state.depth; }
 
-  static void visit(const State& /*depth*/, Result& result) {
+  static void visit(const State& state, Result& result) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    result += get_length();
+    result += state.slot_index < 0 || take_slot(state.slot_index) ? get_length().load() : 0;
   }
 };
 
@@ -125,7 +153,10 @@ struct TableLengthSum {
 
 int main(int argc, char** argv) {
   if (std::filesystem::exists("moves")) {
-    return lifeline::run_main<TableLengthSum>(argc, argv);
+    return lifeline::run_main<TableLengthSum<PlainState>>(argc, argv);
+  }
+  if (std::filesystem::exists("pointer_moves")) {
+    return lifeline::run_main<TableLengthSum<PointerState>>(argc, argv);
   }
   return lifeline::run_main<WeightSum>(argc, argv);
 }

@@ -1,7 +1,6 @@
 """Open bugs that delay an update or a result, or take too much CPU time or memory."""
 
 import os
-import resource
 import time
 
 import lifeline
@@ -10,14 +9,6 @@ from processes import poll_condition, wait_until
 from test_lost_workers import get_control_path, list_blocked_pids, wait_for_release
 
 MAX_ADD_LAG_S = 10
-MAX_CPU_TIME_RATIO = 2
-
-
-def measure_run(search, **options):
-    """Return the result, and the CPU time of the job's processes in seconds."""
-    start_time_s = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
-    result = lifeline.run(search, workers=1, compare_with_caller=False, **options).result
-    return result, resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - start_time_s
 
 
 class AddsBeforeLongTask(lifeline.Search):
@@ -52,41 +43,3 @@ def test_adds_before_a_long_task_of_a_worker_process_are_visible_within_10_s(tmp
     get_control_path("release").touch()
     assert job.wait(120).result == 1
     assert_promise(count == search.add_count, f"the read has {count} adds", count < search.add_count)
-
-
-class Subsets(lifeline.BranchAndBound):
-    """Each subset of the items is a solution."""
-
-    value_type = int
-    item_count = 10
-
-    def make_root(self):
-        return 0
-
-    def make_children(self, items):
-        return [items | 1 << index for index in range(items.bit_length(), self.item_count)]
-
-    def get_bound(self, items):
-        return 0
-
-    def get_value(self, items):
-        return (items + 1) * 2654435761 % 2**32
-
-    def get_witness(self, items):
-        return f"{items:0400}"
-
-
-class KeyedSubsets(Subsets):
-    def get_key(self, items):
-        return items
-
-
-@mark_known_issue("a search with keys proposes its whole list for each new solution", is_deterministic=False)
-def test_list_of_a_search_with_keys_takes_linear_time():
-    subset_count = 2**Subsets.item_count
-    _, reference_time_s = measure_run(KeyedSubsets(), best=2)
-    result, time_s = measure_run(KeyedSubsets() if HAS_TRIGGER else Subsets(), best=subset_count)
-    expected_values = sorted(map(Subsets().get_value, range(subset_count)))
-    assert [solution.value for solution in result.solutions] == expected_values
-    message = f"the long list takes {time_s:.1f} s of CPU time, and a short one {reference_time_s:.1f} s"
-    assert_promise(time_s <= MAX_CPU_TIME_RATIO * reference_time_s, message, has_known_symptom=True)

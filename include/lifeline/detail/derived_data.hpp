@@ -52,6 +52,9 @@ void waive_task_write_check(ProblemRole role);
 void call_with_static_check(const std::function<void()>& make_search, const std::function<void()>& make_root,
                             StaticDeclaration declaration, ProblemRole role);
 
+/// For `make_search`: whether its problem is one of `--instances`, whose searches cannot have rounds.
+bool is_constructing_instance();
+
 /// Gives the calling thread the floating-point environment that `make_search` has left.
 void prepare_user_thread();
 

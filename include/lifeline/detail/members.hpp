@@ -51,8 +51,17 @@ concept NoCopyOf = !std::same_as<std::remove_cv_t<Returned>, Target>;
 // clang-format off
 // NOLINTBEGIN(bugprone-macro-parentheses)
 
+/// False, but a compile error for a non-static member function: GCC reports that before it checks the access.
+#ifdef __clang__
+#define LIFELINE_REFUSE_PRIVATE_FUNCTION(Type, name) false
+#else
+#define LIFELINE_REFUSE_PRIVATE_FUNCTION(Type, name)                          \
+  requires { requires std::is_final_v<Type>;                                  \
+             __builtin_offsetof(Type, name); /* lifeline: make it public */ }
+#endif
+
 /// True if the condition after `name` holds, or if `Type` has no member `name`. Of a final class or a union,
-/// only the public members can be found.
+/// only the public members can be found, and with GCC the non-static functions.
 #define LIFELINE_IS_ABSENT_OR(Type, name, ...)                                                        \
   [] {                                                                                                \
     if constexpr ((__VA_ARGS__)) {                                                                    \
@@ -64,7 +73,7 @@ concept NoCopyOf = !std::same_as<std::remove_cv_t<Returned>, Target>;
       return !requires(Type& probed, ::lifeline::detail::AnyArgument any) {                           \
         requires requires { &Type::name; } || requires { probed.name(); } ||                          \
             requires { probed.name(any); } || requires { probed.name(any, any); } ||                  \
-            requires { probed.name(any, any, any); };                                                 \
+            requires { probed.name(any, any, any); } || LIFELINE_REFUSE_PRIVATE_FUNCTION(Type, name); \
       };                                                                                              \
     }                                                                                                 \
   }()

@@ -304,6 +304,13 @@ class Program : public Application {
   /// Runs `make_search` unless it has run. Propagates its exception, also in later calls.
   virtual void construct_search() const {}
 
+  /// Whether construct_search() has left the only `make_root` to each worker process, because forks would
+  /// share what a solver initializes in it.
+  [[nodiscard]] virtual bool has_deferred_root() const { return false; }
+
+  /// Runs that `make_root` unless it has run. Requires has_deferred_root().
+  virtual void make_deferred_root() const {}
+
   /// Whether describe_arguments() includes `solutions_option`.
   [[nodiscard]] virtual bool can_emit_solutions() const { return false; }
 

@@ -9,14 +9,33 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "lifeline/detail/search_traits.hpp"
 
 namespace lifeline::detail {
 
-/// Calls `make_root`, and returns whether it has changed a thread_local variable. Throws InputError if it has
-/// also changed another static variable, since further calls would then run beside tasks that read that.
-bool call_with_thread_local_check(const std::function<void()>& make_root);
+/// What the calls of `make_root` in this process have shown.
+struct RootEffects {
+  bool has_first_call = false;
+  bool sets_thread_locals = false;
+  std::optional<std::string> shared_variable;  ///< Describes one that a call has changed.
+};
+
+/// Calls `make_root` for a new round, and updates `effects`. A call that changes a static variable waits for
+/// the tasks of earlier rounds. Throws InputError if the calls change both a thread_local and a shared
+/// variable, since those of the other workers would then run beside tasks that read the second.
+void call_with_root_check(const std::function<void()>& make_root, RootEffects& effects);
+
+/// Locks `mutex`, whose holder may be in call_with_root_check().
+std::unique_lock<std::mutex> lock_root_mutex(std::mutex& mutex);
+
+/// Calls `make_root`, and returns whether it has changed a static variable, while a copy of its state can
+/// replace another call. `encode_root` returns the state of the latest call.
+bool call_with_copy_check(const std::function<void()>& make_root, const std::function<Bytes()>& encode_root);
+
+/// Whether the environment has LIFELINE_WORKER_PROCESSES=1.
+bool forces_worker_processes();
 
 /// Unlike a std::thread::id, it is never reused.
 std::uint64_t get_thread_number();
@@ -28,16 +47,15 @@ class RoundRoot {
   using Bag = BagOf<Search>;
   using Round = RoundOf<Search>;
 
-  /// Only the first root of a process is checked, which has no `previous_root`. No task runs beside it.
-  RoundRoot(const Search& search, std::shared_ptr<const Round> round, const RoundRoot* previous_root)
+  RoundRoot(const Search& search, std::shared_ptr<const Round> round, RootEffects& effects)
       : search_(&search), round_(std::move(round)) {
-    const auto make_root = [this] { bag_.emplace(make_root_bag(*search_, *round_)); };
-    if (previous_root == nullptr) {
-      sets_thread_locals_ = call_with_thread_local_check(make_root);
-    } else {
-      sets_thread_locals_ = previous_root->sets_thread_locals_;
-      make_root();
+    if constexpr (requires { search.allow_root_copies(); }) {
+      if (!effects.has_first_call) {
+        search.allow_root_copies();
+      }
     }
+    call_with_root_check([this] { bag_.emplace(make_root_bag(*search_, *round_)); }, effects);
+    sets_thread_locals_ = effects.sets_thread_locals;
   }
 
   /// Gives the calling thread the thread_local variables that `make_root` sets.

@@ -13,6 +13,7 @@
 #include <numeric>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 
 #include "lifeline/detail/derived_data.hpp"
@@ -26,6 +27,10 @@ namespace lifeline::detail {
 
 /// Returns a bag whose only entry calls `set_up`, and whose result is the outcome that `set_up` returns.
 std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
+
+/// Calls `set_up`, which returns whether a round follows. Throws InputError if it has then changed a static
+/// variable that the round reads. `encode_root` calls that round's `make_root`.
+void call_with_set_up_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root);
 
 /// From this size on, set-up code that calls no object runs where the result was combined. As the input of a
 /// phase, the result would be copied and replicated first (journal/large-results.md).
@@ -155,12 +160,27 @@ struct SearchPhases {
     }
   }
 
+  /// Returns the encoded round that `set_up` returns, if any.
+  static std::optional<Bytes> encode_next_round(const Search& search, const auto& set_up) {
+    std::optional<Bytes> encoding;
+    const auto encode_round = [&] {
+      if (const std::optional<Round> round = set_up()) {
+        encoding = encode(*round);
+      }
+      return encoding.has_value();
+    };
+    call_with_set_up_check(encode_round,
+                           [&] { return encode(make_root_bag(search, decode_round(*encoding))); });
+    return encoding;
+  }
+
   static PhaseOutcome run_set_up(const Search& search, const Phase& phase, WorkerService* service) {
     check_mapped_files();
     SetupContext context(service);
     if constexpr (HasSetUp<Search>) {
       if (phase.index == 0) {
-        return {.is_final = false, .output = SharedBytes(encode(search.set_up(context)))};
+        const auto set_up = [&] { return std::optional<Round>(std::in_place, search.set_up(context)); };
+        return {.is_final = false, .output = SharedBytes(*encode_next_round(search, set_up))};
       }
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
@@ -176,8 +196,9 @@ struct SearchPhases {
     const std::shared_ptr<Result> decoded_result = decode_result(parts);
     const Result& result = *decoded_result;
     if constexpr (HasNextRound<Search>) {
-      if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
-        return {.is_final = false, .output = SharedBytes(encode(*next_round))};
+      const auto set_up = [&] { return search.set_up_next_round(round, result, context); };
+      if (std::optional<Bytes> next_round = encode_next_round(search, set_up)) {
+        return {.is_final = false, .output = SharedBytes(*std::move(next_round))};
       }
     }
     if constexpr (requires { search.report(round, result, context); }) {
@@ -312,6 +333,10 @@ class SearchProgram final : public Program,
   }
 
   void construct_search() const override { get_searches(); }
+  [[nodiscard]] bool has_deferred_root() const override {
+    return has_searches() && defers_root_ && has_only_root();
+  }
+  void make_deferred_root() const override { make_only_root(); }
 
   [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
     return has_searches() ? std::optional(search_fingerprint_) : std::nullopt;
@@ -453,8 +478,12 @@ class SearchProgram final : public Program,
               return service != nullptr ? service->run_set_up(phase, set_up) : set_up();
             });
           }
+          auto root = shares_root() ? prepare_root(search, phase) : nullptr;
+          if (shares_root() && !root) {
+            return make_set_up_bag([]() -> PhaseOutcome { throw std::logic_error("the round has ended"); });
+          }
           return make_search_bag(search, this->template get_round<Search>(phase), get_result_identity(),
-                                 service, !solution_path_.empty(), &workers_, prepare_root(search, phase));
+                                 service, !solution_path_.empty(), &workers_, std::move(root));
         },
         get_searches());
   }
@@ -529,18 +558,23 @@ class SearchProgram final : public Program,
     if constexpr (ignores_task_writes<Problem>()) {
       waive_task_write_check(role_);
     }
+    const auto make_root = [this] {
+      if (!defers_root_) {
+        make_only_root();
+      }
+    };
     if constexpr (HasMakeSearch<Problem>) {
       problem_.emplace(std::move(problem));
       const auto construct = [this] {
         zero_stack(sizeof(Searches));
         call_make_search();
       };
-      call_with_static_check(construct, [this] { make_only_root(); }, static_declaration, role_);
+      call_with_static_check(construct, make_root, static_declaration, role_);
       reject_ignored_options();
       search_fingerprint_ = compute_search_fingerprint(*problem_);
     } else {
       searches_.emplace(std::move(problem));
-      make_only_root();
+      make_root();
       search_fingerprint_ = compute_search_fingerprint(std::get<0>(*searches_));
     }
     has_searches_.store(true, std::memory_order_release);
@@ -549,32 +583,36 @@ class SearchProgram final : public Program,
   /// Without rounds, `make_root` completes the construction. So `combine` and `report` can read the static
   /// variables that it sets, and the nodes compare the declared ones.
   void make_only_root() const {
-    if (!is_thread_safe()) {
-      return;  // Each worker calls it after the fork, or all would share what a solver initializes in it.
+    if (has_only_root()) {
+      std::visit([&](const auto& search) { prepare_root(search, {}); }, *searches_);
     }
-    std::visit(
-        [&]<typename Search>(const Search& search) {
-          if constexpr (!HasSetUp<Search> && !HasNextRound<Search>) {
-            prepare_root(search, {});
-          }
+  }
+
+  [[nodiscard]] bool has_only_root() const {
+    return std::visit(
+        [&]<typename Search>(const Search& /*search*/) {
+          return shares_root() && !HasSetUp<Search> && !HasNextRound<Search>;
         },
         *searches_);
   }
 
-  /// Returns null if the bag should call `make_root` itself: instances must not use static variables, and an
-  /// interpreter has its own check.
+  /// Instances must not use static variables, and an interpreter has its own check.
+  [[nodiscard]] bool shares_root() const {
+    return role_ == ProblemRole::job && !requires { Problem::get_template_command(); };
+  }
+
+  /// Requires shares_root(). Returns null if the round has ended, and the tasks of another one read the
+  /// variables. A phase without an execution number is not from a worker, and so may be outdated.
   template <typename Search>
   std::shared_ptr<RoundRoot<Search>> prepare_root(const Search& search, const Phase& phase) const {
-    if (role_ != ProblemRole::job || requires { Problem::get_template_command(); }) {
+    std::unique_lock lock = lock_root_mutex(root_mutex_);
+    auto root = std::static_pointer_cast<RoundRoot<Search>>(root_);
+    const bool is_other_round = phase.index != root_phase_.index || phase.input != root_phase_.input;
+    if (is_other_round && phase.execution_number < root_phase_.execution_number) {
       return nullptr;
     }
-    std::unique_lock lock(root_mutex_);
-    auto root = std::static_pointer_cast<RoundRoot<Search>>(root_);
-    if (phase.index < root_phase_.index && phase.execution_number < root_phase_.execution_number) {
-      return nullptr;  // The round has ended, and the tasks of a later one read the variables.
-    }
-    if (!root || phase.index != root_phase_.index || phase.input != root_phase_.input) {
-      root_ = root = std::make_shared<RoundRoot<Search>>(search, get_round<Search>(phase), root.get());
+    if (!root || is_other_round) {
+      root_ = root = std::make_shared<RoundRoot<Search>>(search, get_round<Search>(phase), root_effects_);
       root_phase_ = phase;
     }
     root_phase_.execution_number = std::max(root_phase_.execution_number, phase.execution_number);
@@ -645,6 +683,7 @@ class SearchProgram final : public Program,
   }
 
   ProblemRole role_;
+  bool defers_root_ = !is_thread_safe() || forces_worker_processes();
   std::optional<SharedBytes> encoded_problem_;
   std::string solution_path_;
   mutable std::mutex search_mutex_;
@@ -660,6 +699,7 @@ class SearchProgram final : public Program,
   mutable std::shared_ptr<const ResultIdentity<Result>> result_identity_;
   mutable std::mutex root_mutex_;
   mutable Phase root_phase_;
+  mutable RootEffects root_effects_;
   mutable std::shared_ptr<void> root_;  ///< A RoundRoot. It may point into the search.
 };
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "lifeline/detail/object_types.hpp"
+#include "lifeline/skeletons/root_state.hpp"
 #include "lifeline/skeletons/undo_verifier.hpp"
 
 namespace lifeline::detail {
@@ -29,9 +30,9 @@ class AppliedPath {
   using Move = typename Space::Move;
   using Step = PathStep<Move>;
 
-  explicit AppliedPath(const Space& space)
+  AppliedPath(const Space& space, const RootStates<Space>& root_states)
       : space_(&space),
-        state_(space.make_root()),
+        state_(root_states.make_state(space)),
         verifier_(verifies_spaces ? std::make_unique<UndoVerifier<State>>() : nullptr) {
     register_type_size<State>();
     register_type_size<UndoStep>();

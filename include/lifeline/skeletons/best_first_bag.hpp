@@ -3,6 +3,7 @@
 
 #include "lifeline/detail/search_bag.hpp"
 #include "lifeline/skeletons/probe_policy.hpp"
+#include "lifeline/skeletons/root_state.hpp"
 #include "lifeline/skeletons/state_bounds.hpp"
 #include "lifeline/skeletons/state_queue.hpp"
 
@@ -139,7 +140,8 @@ class BestFirstBag final : public SearchBag<Search> {
   /// The search as the stack sees it during a probe.
   struct LimitedSearch {
     const Search& search;
-    const Space& space_;  // NOLINT(*-identifier-naming): as in the search.
+    const Space& space_;                    // NOLINT(*-identifier-naming): as in the search.
+    const RootStates<Space>& root_states_;  // NOLINT(*-identifier-naming): likewise.
     ProbeLimit<typename Space::Value>& limit;
 
     std::uint64_t call_with_visitor(auto& context, auto& summary, const auto& traverse) const {
@@ -274,7 +276,7 @@ class BestFirstBag final : public SearchBag<Search> {
     }
     ProbeLimit<typename Space::Value> probe_limit{Values::get_value(limit)};
     const auto process = [&](const Search& search, auto& context) {
-      return bag_.process(LimitedSearch{search, *space_, probe_limit}, context);
+      return bag_.process(LimitedSearch{search, *space_, search.root_states_, probe_limit}, context);
     };
     const std::atomic<std::uint32_t> constant_signal = 0;
     YieldCondition batch{

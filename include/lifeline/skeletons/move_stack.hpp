@@ -60,7 +60,12 @@ class MoveStack {
   template <typename Search>
   std::uint64_t process(const auto& search, BagContext<Search>& context) {
     if (frames_.size() == 0) {
-      start_branch(search.space_);
+      const auto test_visitor = [](auto visitor) { return has_stopped(visitor); };
+      if (may_have_stopped_ && search.call_with_visitor(context, frames_.get_summary(), test_visitor) != 0) {
+        waiting_branches_.clear();
+        return 0;
+      }
+      start_branch(search.space_, search.root_states_);
     }
     return search.call_with_visitor(context, frames_.get_summary(), [&](auto visitor) {
       return this->run_visitor(search.space_, std::move(visitor), context);
@@ -86,6 +91,7 @@ class MoveStack {
       }
     } while (frames_.size() > 0 && !context.should_yield(task_count));
     expand_to_next_state(child_maker);
+    may_have_stopped_ = has_stopped(recursion.get_visitor());
     return task_count;
   }
 
@@ -93,7 +99,7 @@ class MoveStack {
   template <typename Search>
   std::uint64_t process(const Search& search, BagContext<Search>& context, auto& queue) {
     if (frames_.size() == 0) {
-      start_branch(search.space_);
+      start_branch(search.space_, search.root_states_);
     }
     MoveRecursion recursion(search.space_, search.make_visitor(context, frames_.get_summary()),
                             context.get_yield_condition(), saved_levels_);
@@ -242,9 +248,18 @@ class MoveStack {
     encoder.write_elements(get_prefix(path, frames));
   }
 
-  void start_branch(const Space& space) {
+  /// States that their keys have admitted have no parent at which a stopped search could drop them.
+  static bool has_stopped([[maybe_unused]] const auto& visitor) {
+    if constexpr (HasKeys<Space> && requires { visitor.has_stopped(); }) {
+      return visitor.has_stopped();
+    } else {
+      return false;
+    }
+  }
+
+  void start_branch(const Space& space, const RootStates<Space>& root_states) {
     if (!applied_path_) {
-      applied_path_ = std::make_unique<AppliedPath<Space>>(space);
+      applied_path_ = std::make_unique<AppliedPath<Space>>(space, root_states);
     }
     Branch branch = std::move(waiting_branches_.back());
     waiting_branches_.pop_back();
@@ -332,6 +347,7 @@ class MoveStack {
   std::unique_ptr<AppliedPath<Space>> applied_path_;
   std::vector<Branch> waiting_branches_;  ///< None is empty. The last one runs first.
   std::vector<SavedLevel<Space, Bound>> saved_levels_;
+  bool may_have_stopped_ = false;  ///< The previous batch has ended with has_stopped().
 };
 
 }  // namespace lifeline::detail

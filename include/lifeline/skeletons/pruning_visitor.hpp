@@ -65,6 +65,9 @@ class PruningVisitor {
     return is_within_threshold;
   }
 
+  /// Whether no value is relevant any more.
+  [[nodiscard]] bool has_stopped() const { return !threshold_; }
+
   /// Whether no task of the bag needs to start. Only a gap prunes by `get_proven_bound`, whose rounding
   /// errors could cost an exact search a solution.
   [[nodiscard]] bool excludes_bag() const {
@@ -171,7 +174,7 @@ class PruningVisitor {
   List& get_list() {
     std::shared_ptr<void>& list = context_.get_bound_state().solution_list;
     if (!list) {
-      list = std::make_shared<List>(search_.make_empty_result(), HasKeys<Space>);
+      list = std::make_shared<List>(search_.make_empty_result(), HasKeys<Space> && repeats_tasks);
     }
     return *static_cast<List*>(list.get());
   }

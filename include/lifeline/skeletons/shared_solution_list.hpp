@@ -1,6 +1,7 @@
 // The best solutions of the whole job, by whose last value a list prunes (journal/best-solutions.md).
 #pragma once
 
+#include <atomic>
 #include <chrono>
 
 #include "lifeline/objects/record.hpp"
@@ -10,6 +11,9 @@ namespace lifeline::detail {
 
 /// A larger witness fits no object.
 inline constexpr std::size_t max_shared_witness_size = max_object_size - 1024;
+
+/// Set in a process that rolls back and repeats its tasks, and compares their keyed spawns.
+inline std::atomic<bool> repeats_tasks = false;  // NOLINT(*-avoid-non-const-global-variables)
 
 /// One worker's copy of the list. Workers exchange their copies through a record that keeps the highest
 /// version. A worker merges each version that it sees, and proposes a further one if it has solutions that

@@ -61,7 +61,7 @@ TEST_F(RoundRootTest, RollbackLoadsTheRootWithoutAnotherCall) {
 
 TEST_F(RoundRootTest, LateBagOfAnEarlierRoundMakesNoCall) {
   std::ignore = make_bag(2, 5);
-  std::ignore = make_bag(1, 3);
+  EXPECT_TRUE(make_bag(1, 3)->is_set_up()) << "the progress estimate would run its tasks";
   EXPECT_THAT(get_root_rounds(), ElementsAre(2));
 }
 

@@ -194,6 +194,50 @@ TEST(BestFirst, QueueIsNotReplayedAfterTheTarget) {
   EXPECT_LE(Choices::move_count, Choices::move_count_at_solution + 10);
 }
 
+/// A witness that counts its encodings.
+struct CountedWitness {
+  static inline std::size_t encoding_count = 0;
+
+  int leaf_index = 0;
+
+  auto operator<=>(const CountedWitness&) const = default;
+
+  void encode(Encoder& encoder) const {
+    ++encoding_count;
+    encoder.write(std::pair(leaf_index, std::string(100, ' ')));
+  }
+  void decode(Decoder& decoder) { leaf_index = decoder.read<std::pair<int, std::string>>().first; }
+};
+
+struct KeyedLeaves {
+  using Value = int;
+  using State = Leaves::State;
+  static constexpr Goal goal = Goal::minimize;
+  static constexpr std::size_t leaf_count = 2000;
+
+  static State make_root() { return {}; }
+  static bool make_next_child(State& parent, State& child) {
+    child = {.leaf_index = static_cast<int>(parent.child_count)};
+    return parent.leaf_index < 0 && parent.child_count++ < leaf_count;
+  }
+  static int get_key(const State& state) { return state.leaf_index; }
+  static Value get_bound(const State& /*state*/) { return 0; }
+  static std::optional<Value> get_value(const State& state) {
+    return state.leaf_index < 0 ? std::nullopt : std::optional(1 + (state.leaf_index * 7919 % 10007));
+  }
+  static CountedWitness get_witness(const State& state) { return {state.leaf_index}; }
+  static auto get_derived_data() { return std::tie(); }
+  [[nodiscard]] auto make_search() const { return BranchAndBound(*this, {.best_count = leaf_count}); }
+};
+
+TEST(ResultLists, SearchWithKeysDoesNotEncodeItsListForEachSolution) {
+  const auto program = detail::make_program<KeyedLeaves>();
+  program->load_problem(detail::encode(KeyedLeaves()));
+  const std::string json = detail::run_sequential(*program).result_json;
+  EXPECT_EQ(std::ranges::count(json, '{'), 2 + (2 * KeyedLeaves::leaf_count));
+  EXPECT_LT(CountedWitness::encoding_count, KeyedLeaves::leaf_count * KeyedLeaves::leaf_count / 10);
+}
+
 struct ProblemWithIgnoredOptions {
   Search::Options settings;
 
@@ -215,13 +259,13 @@ TEST(Options, OptionThatTheSkeletonDoesNotReceiveIsRefused) {
 }
 
 class FinalProblem final {
-  void validate() const;
+  static void validate();
 };
 
 template <typename Problem>
 constexpr bool accepts_validate_member = LIFELINE_IS_ABSENT_OR(Problem, validate, false);
 
-TEST(Options, PrivateMemberOfAFinalClassIsRefused) {
+TEST(Options, PrivateStaticMemberOfAFinalClassIsRefused) {
   detail::expect_known_issue(accepts_validate_member<FinalProblem>,
                              "C++20 cannot look up a private member of a final class");
 }

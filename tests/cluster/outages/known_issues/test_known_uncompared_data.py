@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 
-import pytest
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from processes import BIN_DIRECTORY
@@ -36,19 +35,18 @@ def test_parser_that_initializes_a_static_variable_from_an_argument_is_refused(c
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
 
 
-@mark_known_issue("set-up code runs on one node, and its writes are not checked", is_deterministic=False)
-def test_static_variable_that_set_up_code_sets_reaches_all_nodes(cluster, monkeypatch):
-    monkeypatch.setenv("MAIN_FORM", "root_rounds")
-    arguments = [11, "--set-up"] if HAS_TRIGGER else [11]
-    process = cluster.run_process("ported-search", "run", "--nodes", 3, "--workers", 2, *arguments)
+@mark_known_issue("code that takes the address of a variable may write to it", is_deterministic=False)
+def test_static_table_that_set_up_code_fills_reaches_all_nodes(cluster):
+    storage = "table" if HAS_TRIGGER else "round"
+    process = cluster.run_process("round-state-search", "run", "--nodes", 3, "--workers", 2, storage)
     if "static variable" not in process.read_stderr():
         result = int(process.read_stdout())
-        assert_promise(result == 6 * 2**11, f"the result is {result}", result < 6 * 2**11)
+        assert_promise(result == 6 * 256, f"the result is {result}", result < 6 * 256)
 
 
-@mark_known_issue("each worker of a space with moves calls `make_root`", is_deterministic=False)
-def test_make_root_of_a_space_with_moves_fills_its_table_once(cluster):
-    (cluster.directory / "moves").touch()
+@mark_known_issue("a state that is no plain struct may point into itself", is_deterministic=False)
+def test_make_root_of_a_state_with_a_pointer_fills_its_table_once(cluster):
+    (cluster.directory / "pointer_moves").touch()
     arguments = ["--append"] if HAS_TRIGGER else []
     process = cluster.run_process("undeclared-search", "run", "--workers", 4, *arguments)
     if "static variable" not in process.read_stderr():
@@ -56,23 +54,12 @@ def test_make_root_of_a_space_with_moves_fills_its_table_once(cluster):
         assert_promise(result == 511, f"the result is {result}", result > 511)
 
 
-@mark_known_issue("these checks need the names of the variables", is_deterministic=True)
-@pytest.mark.parametrize(
-    ("form", "arguments"), [("root_tables", ["thread_local"]), ("", ["--storage", "storage"])]
-)
-def test_stripped_program_gets_its_variables_or_is_refused(cluster, monkeypatch, form, arguments):
-    monkeypatch.setenv("MAIN_FORM", form)
+@mark_known_issue("that check needs the names of the variables", is_deterministic=True)
+def test_static_initializer_of_a_stripped_parser_that_sets_another_variable_is_refused(cluster):
     (cluster.directory / "storage").write_text("initializer")
     program = shutil.copy(BIN_DIRECTORY / "ported-search", cluster.directory)
     if HAS_TRIGGER:
         subprocess.run(["strip", program], check=True)
-    process = cluster.run_process(program, "run", "--workers", 1, 4, *arguments)
+    process = cluster.run_process(program, "run", "--workers", 1, 4, "--storage", "storage")
     if "has changed in a parser" not in process.read_stderr():
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
-
-
-@mark_known_issue("only `is_thread_safe = false` defers `make_root` to the workers", is_deterministic=True)
-def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(cluster, monkeypatch):
-    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES" if HAS_TRIGGER else "NOT_THREAD_SAFE", "1")
-    output = cluster.run_process("root-helper-search", "run", "--workers", 2, "--solver").read_stdout()
-    assert_promise(output == "16\n", output, output == "0\n")

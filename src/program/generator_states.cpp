@@ -1,0 +1,80 @@
+#include "program/generator_states.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <cstring>
+#include <optional>
+#include <vector>
+
+#include "lifeline/detail/codec.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::string_view_literals;
+
+/// It follows the states. The random bytes keep the problem of a Program from ending like this.
+constexpr BytesView signature = "\x5b\xe7\x12\x9a\xc4\x38\x6d\xf1\x83\x2e\xb5\x47\xda\x60\x99\x01"sv;
+
+using Rand48State = std::array<std::uint16_t, 3>;
+
+// Job directories store this encoding.
+struct GeneratorStates {
+  std::vector<std::int32_t> random_words;
+  std::optional<Rand48State> rand48_words;
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no user code is running.
+
+/// glibc stores the type and the position in the first word of a state that it leaves.
+std::vector<std::int32_t> read_random_state() {
+  constexpr std::array<std::size_t, 5> word_count_by_type{2, 8, 16, 32, 64};
+  std::array<std::int32_t, 2> temporary_state{};
+  char* const state = ::setstate(reinterpret_cast<char*>(temporary_state.data()));
+  std::uint32_t first_word = 0;
+  std::memcpy(&first_word, state, sizeof(first_word));
+  std::vector<std::int32_t> words(word_count_by_type.at(first_word % word_count_by_type.size()));
+  std::memcpy(words.data(), state, words.size() * sizeof(std::int32_t));
+  ::setstate(state);
+  return words;
+}
+
+Rand48State read_rand48_state() {
+  Rand48State words{};
+  std::copy_n(::seed48(words.data()), words.size(), words.begin());
+  ::seed48(words.data());
+  return words;
+}
+
+}  // namespace
+
+Bytes encode_generator_states(bool includes_random, bool includes_rand48) {
+  Bytes suffix = encode(GeneratorStates{includes_random ? read_random_state() : std::vector<std::int32_t>(),
+                                        includes_rand48 ? std::optional(read_rand48_state()) : std::nullopt});
+  const auto size = static_cast<std::uint16_t>(suffix.size());
+  return suffix.append(reinterpret_cast<const char*>(&size), sizeof(size)).append(signature);
+}
+
+BytesView restore_generator_states(BytesView problem) {
+  std::uint16_t size = 0;
+  if (!problem.ends_with(signature)) {
+    return problem;
+  }
+  const std::size_t end_offset = problem.size() - signature.size() - sizeof(size);
+  problem.copy(reinterpret_cast<char*>(&size), sizeof(size), end_offset);
+  auto states = decode<GeneratorStates>(problem.substr(end_offset - size, size));
+  if (!states.random_words.empty()) {
+    static auto& random_words = *new std::vector<std::int32_t>();  // The C library keeps the pointer.
+    ::setstate(reinterpret_cast<char*>(states.random_words.data()));
+    random_words = std::move(states.random_words);
+  }
+  if (states.rand48_words) {
+    ::seed48(states.rand48_words->data());
+  }
+  return problem.substr(0, end_offset - size);
+}
+
+// NOLINTEND(concurrency-mt-unsafe)
+
+}  // namespace lifeline::detail

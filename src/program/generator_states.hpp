@@ -1,0 +1,20 @@
+// A parser may seed or advance a generator of the C library from which `make_search` then draws. The nodes do
+// not parse, so the encoded problem of such a job ends with the state (journal/state-outside-the-problem.md).
+#pragma once
+
+#include <cstdint>
+
+#include "lifeline/detail/bytes.hpp"
+
+namespace lifeline::detail {
+
+/// Those of `rand` and `random`, and of `drand48` and its relatives.
+enum class LibraryGenerator : std::uint8_t { random, rand48 };
+
+/// Returns the suffix for a problem, with the present state of the selected generators.
+Bytes encode_generator_states(bool includes_random, bool includes_rand48);
+
+/// Returns `problem` without such a suffix. If it has one, this sets the generators to its states.
+BytesView restore_generator_states(BytesView problem);
+
+}  // namespace lifeline::detail

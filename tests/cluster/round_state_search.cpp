@@ -1,0 +1,222 @@
+// Searches whose code outside the tasks uses static variables. The variable MAIN_FORM selects one.
+#include <atomic>
+#include <chrono>
+#include <cstdlib>
+#include <iostream>
+#include <lifeline/lifeline.hpp>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// NOLINTBEGIN(*-avoid-non-const-global-variables)
+long task_weight = 0;
+long root_weight = 0;
+long copied_weight = 0;
+long modulus = 0;
+std::array<long, 64> weight_table{};
+long round_count = 0;
+long lazy_unit = 0;
+long round_index = 0;
+thread_local int thread_height = 0;
+std::atomic<long> leaf_count = 0;
+std::chrono::steady_clock::time_point round_start_time;
+// NOLINTEND(*-avoid-non-const-global-variables)
+
+/// Returns 1, with the help of a lazy variable, a constant table and a shared cache.
+long compute_unit(long key) {
+  static std::once_flag flag;
+  std::call_once(flag, [] { lazy_unit = 1; });
+  static const std::vector<long> table(64, 1);
+  static std::mutex mutex;
+  static std::map<long, long> cache;
+  const std::scoped_lock lock(mutex);
+  return cache.try_emplace(key, lazy_unit * table.back()).first->second;
+}
+
+/// Each of 256 leaves adds the weight of its round. The result is the sum of the rounds 1 to 3.
+struct WeightedRounds {
+  struct Task {
+    int height = 0;
+    long weight = 0;
+  };
+  using Result = long;
+
+  struct Round {
+    long weight = 0;
+    long earlier_sum = 0;
+  };
+
+  std::string storage;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("storage", "Where set-up code stores the weight: task, root, table, copy or round",
+                  storage);
+  }
+
+  [[nodiscard]] Round start_round(long weight, long earlier_sum) const {
+    ++round_count;
+    leaf_count = 0;
+    round_start_time = std::chrono::steady_clock::now();
+    task_weight = storage == "task" ? weight : 0;
+    root_weight = storage == "root" ? weight : 0;
+    weight_table.fill(storage == "table" ? weight : 0);
+    copied_weight = storage == "copy" ? weight : 0;
+    return {storage == "round" ? weight * compute_unit(weight) : weight, earlier_sum};
+  }
+
+  [[nodiscard]] Round set_up(lifeline::SetupContext& /*context*/) const { return start_round(1, 0); }
+
+  [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, Result sum,
+                                                       lifeline::SetupContext& /*context*/) const {
+    std::clog << leaf_count << " leaves in " << (std::chrono::steady_clock::now() - round_start_time) / 1ms
+              << " ms\n";
+    if (round.weight == 3) {
+      task_weight = -1;  // No round follows.
+      return std::nullopt;
+    }
+    return start_round(round.weight + 1, round.earlier_sum + sum);
+  }
+
+  [[nodiscard]] Task make_root(const Round& round) const {
+    std::clog << "round " << round_count << '\n';
+    copied_weight = storage == "copy" ? round.weight : 0;
+    return {8, storage == "round" ? round.weight : root_weight};
+  }
+
+  static void execute(Task task, lifeline::Context<WeightedRounds>& context) {
+    if (task.height > 0) {
+      context.spawn({task.height - 1, task.weight});
+      return context.spawn({task.height - 1, task.weight});
+    }
+    std::this_thread::sleep_for(5ms);
+    const auto index = static_cast<std::size_t>(++leaf_count) % weight_table.size();
+    context.add((task.weight * compute_unit(0)) + task_weight + copied_weight + weight_table.at(index));
+  }
+
+  static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
+};
+
+/// Counts 256 leaves modulo a number that `make_root` sets, and reports that count with the modulus.
+template <bool IsThreadSafe>
+struct ModularCount {
+  static constexpr bool is_thread_safe = IsThreadSafe;
+
+  using Task = int;
+
+  struct Result {
+    long count = 0;
+    bool has_lacked_modulus = false;
+
+    void combine(const Result& other) {
+      has_lacked_modulus |= other.has_lacked_modulus || modulus == 0;
+      count = (count + other.count) % std::max(modulus, 1L);
+    }
+  };
+
+  static Task make_root() {
+    modulus = 100;
+    return 8;
+  }
+
+  static void execute(Task task, lifeline::Context<ModularCount>& context) {
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    std::this_thread::sleep_for(2ms);
+    context.add(Result{.count = 1});
+  }
+
+  static long report(const Result& result) { return result.has_lacked_modulus ? -1 : modulus + result.count; }
+};
+
+struct CountedRound {
+  int index = 0;
+  long earlier_sum = 0;
+};
+
+/// The result is the sum of the rounds 0 to `LastIndex`.
+template <int LastIndex>
+struct CountedRounds {
+  using Task = int;
+  using Result = long;
+  using Round = CountedRound;
+
+  static std::optional<Round> set_up_next_round(const Round& round, Result sum,
+                                                lifeline::SetupContext& /*context*/) {
+    return round.index < LastIndex ? std::optional(Round{round.index + 1, round.earlier_sum + sum})
+                                   : std::nullopt;
+  }
+
+  static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
+};
+
+/// Counts the leaves of trees whose height is in a thread_local variable. The first one has its initial
+/// value.
+struct ThreadHeights : CountedRounds<7> {
+  static Task make_root(const Round& round) {
+    thread_height = round.index;
+    return 0;
+  }
+
+  static void execute(Task depth, lifeline::Context<ThreadHeights>& context) {
+    std::this_thread::sleep_for(2ms);
+    if (depth >= thread_height) {
+      return context.add(1);
+    }
+    context.spawn(depth + 1);
+    context.spawn(depth + 1);
+  }
+};
+
+/// One task ends each round while others run. A task aborts if `make_root` has changed `round_index` under
+/// it.
+struct FinishedRounds : CountedRounds<3> {
+  static Task make_root(const Round& round) {
+    round_index = round.index;
+    return 0;
+  }
+
+  static void execute(Task index, lifeline::Context<FinishedRounds>& context) {
+    if (index == 0) {
+      for (const Task child : {1, 2, 3}) {
+        context.spawn(child);
+      }
+      return;
+    }
+    std::this_thread::sleep_for(index == 3 ? 100ms : 500ms);
+    if (round_index != context.get_round().index) {
+      std::abort();
+    }
+    if (index == 3) {
+      context.add(1);
+      context.finish();
+    }
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const char* const variable = std::getenv("MAIN_FORM");  // NOLINT(concurrency-mt-unsafe)
+  const std::string_view form = variable != nullptr ? variable : "";
+  if (form == "modulus") {
+    return lifeline::run_main<ModularCount<true>>(argc, argv);
+  }
+  if (form == "modulus_in_processes") {
+    return lifeline::run_main<ModularCount<false>>(argc, argv);
+  }
+  if (form == "thread_heights") {
+    return lifeline::run_main<ThreadHeights>(argc, argv);
+  }
+  if (form == "finished_rounds") {
+    return lifeline::run_main<FinishedRounds>(argc, argv);
+  }
+  return lifeline::run_main<WeightedRounds>(argc, argv);
+}

@@ -1,0 +1,86 @@
+"""What `make_root` or set-up code writes to a static variable reaches its readers, or the job is refused."""
+
+import platform
+import subprocess
+
+import pytest
+
+from processes import BIN_DIRECTORY
+from test_ported_programs import assert_output
+
+RUN = ["run", "--nodes", 3, "--workers", 2]
+needs_known_instructions = pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
+
+
+def strip_program(cluster, program):
+    path = cluster.directory / "stripped"
+    subprocess.run(["strip", "-o", path, BIN_DIRECTORY / program], check=True)
+    return str(path)
+
+
+def assert_set_up_is_refused(process, variable):
+    process.assert_exit_code(1)
+    assert f"{variable}` has changed in set-up code" in process.read_stderr()
+
+
+@needs_known_instructions
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+@pytest.mark.parametrize("storage", ["task", "root"])
+def test_set_up_code_that_sets_an_input_of_its_round_is_refused(cluster, command, storage):
+    process = cluster.run_process("round-state-search", *command, storage)
+    assert_set_up_is_refused(process, f"{storage}_weight")
+
+
+@needs_known_instructions
+def test_set_up_code_is_refused_if_make_root_sets_the_variable_only_in_the_first_round(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "root_rounds")
+    assert_set_up_is_refused(cluster.run_process("ported-search", *RUN, 11, "--set-up"), "global_weight")
+
+
+@pytest.mark.parametrize("has_worker_processes", [False, True])
+@pytest.mark.parametrize("storage", ["copy", "round"])
+def test_set_up_code_may_use_timers_counters_caches_and_variables_of_make_root(
+    cluster, monkeypatch, storage, has_worker_processes
+):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", str(int(has_worker_processes)))
+    assert_output(cluster.run_process("round-state-search", *RUN, storage), f"{6 * 256}\n")
+
+
+@pytest.mark.parametrize(("form", "setting"), [("modulus", 0), ("modulus", 1), ("modulus_in_processes", 0)])
+def test_combine_and_report_see_the_variable_that_make_root_sets(cluster, monkeypatch, form, setting):
+    monkeypatch.setenv("MAIN_FORM", form)
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", str(setting))
+    assert_output(cluster.run_process("round-state-search", *RUN), "156\n")
+
+
+def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(cluster, monkeypatch):
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    assert_output(cluster.run_process("root-helper-search", "run", "--workers", 2, "--solver"), "16\n")
+
+
+@pytest.mark.parametrize("is_stripped", [False, True])
+@pytest.mark.parametrize("option", ["--append", "--slot"])
+def test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker(
+    cluster, option, is_stripped
+):
+    (cluster.directory / "moves").touch()
+    program = strip_program(cluster, "undeclared-search") if is_stripped else "undeclared-search"
+    assert_output(cluster.run_process(program, "run", "--workers", 4, option), "511\n")
+
+
+def test_thread_local_variable_of_make_root_reaches_the_workers_of_a_stripped_program(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "root_tables")
+    program = strip_program(cluster, "ported-search")
+    for tables in ("thread_local", "static"):
+        assert_output(cluster.run_process(program, *RUN, 10, tables), "1024\n")
+    refused = cluster.run_process(program, *RUN, 10, "both")
+    refused.assert_exit_code(2)
+    assert "a thread_local variable of this stripped executable and a static" in refused.read_stderr()
+
+
+@pytest.mark.parametrize("is_stripped", [False, True])
+@pytest.mark.parametrize(("form", "expected_sum"), [("thread_heights", 255), ("finished_rounds", 4)])
+def test_tasks_see_the_variables_of_their_own_round(cluster, monkeypatch, form, expected_sum, is_stripped):
+    monkeypatch.setenv("MAIN_FORM", form)
+    program = strip_program(cluster, "round-state-search") if is_stripped else "round-state-search"
+    assert_output(cluster.run_process(program, "run", "--workers", 4), f"{expected_sum}\n")
