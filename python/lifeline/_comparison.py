@@ -235,7 +235,7 @@ class Comparison:
             return self.call_in_caller(search, solve) or []
 
         def solve_both_ways() -> Outcome:
-            summaries = solve_with(Passing.MOVED if selection.has_local_part else Passing.COPIED)
+            summaries = solve_with(Passing.MOVED)
             if selection.has_linked_arrays:
                 return solve_with(Passing.RECURSIVE), summaries
             outcome = solve_with(Passing.SHARED), summaries
@@ -263,7 +263,7 @@ class Comparison:
             self.compare_samples(search, index, selection.samples)
         if selection.duration_s < 2 * MAX_SELECTION_DURATION_S:
             self.compare_first_tasks(search, index, selection.task_count)
-            if selection.has_mutable_tasks or selection.has_local_part:
+            if selection.has_object_tasks:
                 self.compare_passing(search, selection)
             if selection.has_changed_objects:
                 self.compare_repetition(search, selection.task_count)

@@ -7,15 +7,13 @@ import collections
 import contextlib
 import enum
 import math
-import pickle
-import struct
 import sys
 from collections.abc import Callable, Iterable
+from types import NoneType
 from typing import Any, NamedTuple
 
 from . import _native
 from ._changes import ChangeWatch, LocalChangeError, describe_lost_result
-from ._copying import Category, has_plain_identity, select_category
 from ._description import Describer, is_flat
 from ._forking import get_unqueued_time
 from ._pickling import definition_names
@@ -31,7 +29,6 @@ TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much lat
 MIN_TASK_COUNT = 200
 MAX_PREFIX_TASK_COUNT = 2000
 VERIFIED_TASK_COUNT = 8  # Of each type. So is each later one whose number is a power of 2.
-PICKLED_NANS = [pickle.BINFLOAT + struct.pack(">d", number) for number in (math.nan, -math.nan)]
 
 Sample = bytes  # The pickled round, and the root of a subtree.
 Child = tuple[Any, list[Any]]  # A task, and its references to initial objects.
@@ -177,9 +174,12 @@ def has_linked_arrays(values: Iterable[Any]) -> bool:
     return len({id(array if array.base is None else array.base) for array in arrays}) < len(arrays)
 
 
-def is_shared_by_identity(value: Any) -> bool:
-    """Whether `spawn` does not copy `value`, which is equal only to itself."""
-    return has_plain_identity(type(value)) and select_category(type(value)) is Category.FROZEN_INSTANCE
+def has_only_integers(task: Any) -> bool:
+    """No code can tell such a task from its pickle, unlike one with a NaN or with a string as a marker."""
+    parts = [task]
+    for part in parts:
+        parts.extend(part if type(part) is tuple else ())
+    return all(type(part) in (tuple, int, bool, NoneType) for part in parts)
 
 
 def verify_transfer(task: Any) -> list[Any]:
@@ -200,10 +200,9 @@ class Selection(NamedTuple):
     samples: list[Sample]
     task_count: int
     duration_s: float
-    has_mutable_tasks: bool
+    has_object_tasks: bool
     has_changed_objects: bool
     has_linked_arrays: bool
-    has_local_part: bool  # A task has a part whose identity only a steal ends, such as a NaN.
 
 
 class SubtreeSelector(SubtreeSolver):
@@ -214,7 +213,7 @@ class SubtreeSelector(SubtreeSolver):
         self.samples: list[Sample] = []
         self.failure_count = self.task_count = 0
         self.task_counts: collections.Counter[Any] = collections.Counter()  # By the types of the parts.
-        self.has_mutable_tasks = self.has_linked_arrays = self.has_local_part = False
+        self.has_object_tasks = self.has_linked_arrays = False
         self.deadline = get_unqueued_time() + 0.9 * TIMEOUT_S
         self.restart_clock()
 
@@ -230,15 +229,12 @@ class SubtreeSelector(SubtreeSolver):
 
     def add_child(self, task: Any, is_keyed: bool) -> None:
         super().add_child(task, is_keyed)
+        self.has_object_tasks = self.has_object_tasks or not has_only_integers(task)
         if not is_flat([task]):
-            task_copy, references = (self.keyed_tasks if is_keyed else self.children)[-1]
-            self.has_mutable_tasks |= task_copy is not task or bool(references)
             parts = task if isinstance(task, tuple) else getattr(task, "__dict__", {}).values()
             self.task_counts[key := (type(task), frozenset(map(type, parts)))] += 1
             if self.task_counts[key] <= VERIFIED_TASK_COUNT or self.task_counts[key].bit_count() == 1:
-                parts = verify_transfer(task)
-                self.has_linked_arrays |= has_linked_arrays(parts)
-                self.has_local_part |= any(map(is_shared_by_identity, parts))
+                self.has_linked_arrays |= has_linked_arrays(verify_transfer(task))
 
     def solve_subtree(self, task: Any) -> Any:
         summarizer = self.context.summarizer
@@ -249,7 +245,6 @@ class SubtreeSelector(SubtreeSolver):
             raise SelectionEnded
         self.task_count += 1
         sample = dump_task((self.context.round, task))
-        self.has_local_part |= any(text in sample for text in PICKLED_NANS)
         sample_count, failure_count = len(self.samples), self.failure_count
         try:
             value = super().solve_subtree(task)
@@ -283,15 +278,8 @@ def select_samples(
     if change := next(watch.list_changes(), None):
         return describe_lost_result(change)
     has_changed_objects = bool(_native.list_changed_objects(list(initial_objects.objects.values())))
-    return Selection(
-        selector.samples,
-        selector.task_count,
-        duration_s,
-        selector.has_mutable_tasks,
-        has_changed_objects,
-        selector.has_linked_arrays,
-        selector.has_local_part,
-    )
+    flags = selector.has_object_tasks, has_changed_objects, selector.has_linked_arrays
+    return Selection(selector.samples, selector.task_count, duration_s, *flags)
 
 
 def describe_sample(sample: Sample) -> str:

@@ -69,6 +69,19 @@ class Vacancies(lifeline.Enumeration):
         return charges.count(math.nan) if self.uses_identity else sum(map(math.isnan, charges))
 
 
+class StringVacancies(lifeline.Enumeration):
+    marker = "empty site"
+
+    def make_root(self):
+        return ()
+
+    def make_children(self, charges):
+        return [(*charges, charge) for charge in (1, self.marker)] if len(charges) < 6 else []
+
+    def visit(self, charges):
+        return sum(charge is self.marker for charge in charges)
+
+
 @dataclasses.dataclass(frozen=True, eq=False)
 class FrozenSite:
     index: int
@@ -99,8 +112,8 @@ class WorkerOrders(Orders):
 
 @pytest.mark.parametrize(
     "search",
-    [Walks(), WorkerOrders(), Occupations(True), Vacancies(True)],
-    ids=["site", "frozen_site", "view", "nan"],
+    [Walks(), WorkerOrders(), Occupations(True), Vacancies(True), StringVacancies()],
+    ids=["site", "frozen_site", "view", "nan", "string"],
 )
 def test_search_that_needs_a_link_between_objects_is_refused(search):
     with pytest.raises(lifeline.InputError, match="depends on the identity of an object in a task"):
