@@ -16,11 +16,11 @@ Only the last was built.
 | Always repeat both methods in each worker | A heuristic of minutes would delay every joiner. |
 | **Repeat them if a fork of the caller sees such a change** | Chosen. A cache and a real change are then both right. |
 
-Two forks with different random seeds must make the same change, since the workers would otherwise differ. The names are in the job's definition, because a later call may not repeat the probe.
+Two forks with different random seeds must make the same change, and so must each worker. The forks alone let a random choice between two bonds pass half of the time, with a wrong answer. The names and digests are in the job's definition, because a later call may not repeat the probe.
 
 **A wrong guess** was that each method's own changes suffice. The check ignores an object that has changed before, so a second `add_edge` gave 16 for 24. The probe now describes all changed objects after each method.
 
 ## Cost and limits
 
-A search with an object of a library takes one or two more forks at its start, of at most 2 s each. Set-up code cannot be repeated, since it has effects on shared objects. Nor can the roots of a list,
+A search with an object of a library takes one or two more forks at its start, of at most 2 s each. A cache of floats that another processor rounds otherwise fails the job. Set-up code cannot be repeated, since it has effects on shared objects. Nor can the roots of a list,
 whose instances may share the object. Both are still refused, and the message names the remedy.

@@ -206,9 +206,10 @@ def select_set_up_names(search_type: type, method_name: str, method_names: tuple
 
 class LocalChangeError(InputError):
     changes: list[Change]
+    result: Any  # Of the method.
 
 
-def make_change_error(method_name: str, changes: list[Change]) -> LocalChangeError:
+def make_change_error(method_name: str, changes: list[Change], result: Any) -> LocalChangeError:
     change = min(changes, key=lambda change: change.is_in_library)
     cache_advice = ". If the call only fills a cache of that library, make it once in `__init__` too"
     error = LocalChangeError(
@@ -217,7 +218,7 @@ def make_change_error(method_name: str, changes: list[Change]) -> LocalChangeErr
         "`__init__` or in a `functools.cached_property`, or return it as part of the root or the round"
         + (cache_advice if change.is_in_library else "")
     )
-    error.changes = changes
+    error.changes, error.result = changes, result
     return error
 
 
@@ -235,7 +236,7 @@ def forbid_changes(search: Any, method_name: str, method_names: tuple[str, ...])
             describer = Describer(dict.fromkeys((*definition_names, id(search))))
             describer.describe_value(result, "")
             if changes := [item for item in changes if id(item.changed_object) not in describer.objects]:
-                raise make_change_error(method_name, changes)
+                raise make_change_error(method_name, changes, result)
         return result
 
     return call_method

@@ -50,7 +50,7 @@ class Header(TypedDict):
     libraries: dict[str, str]  # The digest of each compared member of a library, by its full name.
     definitions: StoredDefinitions
     cells: dict[str, list[str]]  # The lines of a notebook's cells, for tracebacks.
-    repeated_methods: list[str]  # Each worker calls these first; see `_repetition.py`.
+    repeated_methods: dict[str, str]  # Each worker calls them first, and must get these digests of changes.
 
 
 class Definition(NamedTuple):
@@ -147,7 +147,7 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
         },
         definitions=describe_definitions([*own_definitions, *pickled_search.definitions], own_paths),
         cells=collect_cells(pickled_search.definitions),
-        repeated_methods=[],
+        repeated_methods={},
     )
     pickles = pickle.dumps((module_state, library_state, pickled_search.data))
     data = join_definition(header, pickles)

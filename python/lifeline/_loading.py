@@ -27,7 +27,8 @@ from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
-from ._restoration import restore_held_objects
+from ._repetition import ChangeRecorder
+from ._restoration import instance_switch, restore_held_objects
 from ._retained_sources import RetainedSourceLoader, sources_by_digest
 from ._searches import count_parameters
 from ._settings import apply_settings
@@ -180,9 +181,13 @@ def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
     return lambda: _native.copy_task(_native.restore_task(*get_root()))[0]
 
 
-def call_methods_first(methods: dict[str, Any], names: list[str]) -> None:
-    """Call the methods with `names` once, before any other one. Later calls return the same results."""
-    first_methods = {name: make_repeatable(methods[name]) for name in names}
+def call_methods_first(methods: dict[str, Any], digests: dict[str, str]) -> None:
+    """Call the methods of `digests` once, before any other one. Later calls return the same results."""
+    repeat_method = ChangeRecorder().repeat_method
+    first_methods = {
+        name: make_repeatable(functools.partial(repeat_method, name, methods[name], digest))
+        for name, digest in digests.items()
+    }
     methods.update(first_methods)
     precede_methods(methods, functools.cache(lambda: [method() for method in first_methods.values()]))
 
@@ -201,7 +206,7 @@ class LoadedSearches(NamedTuple):
     kind: str
     searches: list[Any]
     describe_search: Callable[[], Description]
-    repeated_methods: list[str]
+    repeated_methods: dict[str, str]
 
 
 def enter_locations(header: Header, locations: Locations | None) -> None:
@@ -243,7 +248,7 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
         header["kind"],
         search if isinstance(search, list) else [search],
         lambda: Describer(None, module_object_ids).describe_value(search, "search"),
-        header.get("repeated_methods", []),
+        header.get("repeated_methods", {}),
     )
 
 
@@ -280,11 +285,11 @@ def list_method_names(search: Any) -> tuple[str, ...]:
     return tuple(name for name in (*METHOD_NAMES, "make_worker") if hasattr(search, name))
 
 
-def collect_methods(kind: str, search: Any, repeated_methods: list[str]) -> dict[str, Any]:
+def collect_methods(kind: str, search: Any, repeated_methods: dict[str, str]) -> dict[str, Any]:
     method_names = list_method_names(search)
     methods = {
         name: forbid_changes(search, name, method_names)
-        if name in SET_UP_METHOD_NAMES and name not in repeated_methods
+        if name in SET_UP_METHOD_NAMES
         else getattr(search, name)
         for name in method_names
     }
@@ -325,6 +330,6 @@ def load_search(problem: bytes) -> dict[str, Any]:
     methods, search = get_methods(int(index)), loaded_definition.get_searches().searches[int(index)]
     initial_objects.prepare_worker = methods["prepare_worker"]
     task_monitor.check_search()
-    restore_held_objects()
+    instance_switch.select_search(search)
     task_monitor.select_search(search, methods["names"])
     return methods

@@ -3,34 +3,45 @@
 Another instance may share such an object, and a repeated `make_root` reads it again.
 """
 
+import array
 import collections
+from collections.abc import Iterable
 from typing import Any
 
 from . import _native
-from ._changes import MISSING, list_assigned_attributes, list_initial_attributes
+from ._changes import MISSING, list_initial_attributes
 from ._copying import Category, fill_copy, select_category
-from ._reduction import set_attributes
+from ._reduction import get_type_traits, list_attributes, set_attributes
 from ._values import is_numpy_instance
 from ._workers import discard_workers
 
 
-def restore_attributes(instance: Any) -> None:
-    initial = list_initial_attributes(instance)
-    for name in list_assigned_attributes(instance):
-        if initial.get(name, MISSING) is MISSING:
-            object.__delattr__(instance, name)
-    set_attributes(instance, (entry for entry in initial.items() if entry[1] is not MISSING))
+def replace_attributes(instance: Any, attributes: dict[str, Any]) -> None:
+    """Keep the values of its cached properties."""
+    attributes = {name: value for name, value in attributes.items() if value is not MISSING}
+    cached_names = get_type_traits(type(instance)).cached_names
+    for name in list_attributes(instance).keys() - attributes.keys() - cached_names:
+        object.__delattr__(instance, name)
+    set_attributes(instance, attributes.items())
 
 
-def replace_elements(container: Any, source: Any) -> None:
-    container.clear()
-    (container.update if isinstance(container, dict | set) else container.extend)(source)
+def replace_elements(container: Any, elements: Iterable[Any]) -> None:
+    """Those of a dict are pairs. It calls no method of a subclass."""
+    base = get_type_traits(type(container)).base
+    base.__delitem__(container, slice(None)) if base is array.array else base.clear(container)
+    (base.update if isinstance(container, dict | set) else base.extend)(container, elements)
 
 
-def make_reduced_object(function: Any, arguments: Any, *contents: Any) -> Any:
-    value = function(*arguments)
-    fill_copy(value, *contents)
-    return value
+def restore_reduction(value: Any, function: Any, arguments: Any, *contents: Any) -> None:
+    initial, base = function(*arguments), get_type_traits(type(value)).base
+    fill_copy(initial, *contents)
+    if is_numpy_instance(value, "ndarray"):  # Its `__setstate__` would free the memory of its views.
+        value[...] = initial
+    elif isinstance(value, dict | set | list | collections.deque | bytearray | array.array):
+        replace_elements(value, base.items(initial) if isinstance(value, dict) else base.__iter__(initial))
+    elif base is not object:
+        fill_copy(value, *contents)
+    replace_attributes(value, list_attributes(initial))
 
 
 def restore_object(value: Any) -> None:
@@ -39,21 +50,31 @@ def restore_object(value: Any) -> None:
     if category in (Category.LIST, Category.SET, Category.DICT):
         replace_elements(value, zip(parts[::2], parts[1::2]) if category is Category.DICT else parts)
     elif category in (Category.INSTANCE, Category.FROZEN_INSTANCE):
-        restore_attributes(value)
-    elif is_numpy_instance(value, "ndarray"):  # Its `__setstate__` would free the memory of its views.
-        initial = parts[0] if len(parts) == 1 else make_reduced_object(*parts)
-        value.shape = initial.shape
-        value[...] = initial
+        replace_attributes(value, list_initial_attributes(value))
+    elif len(parts) == 1:  # An array of numbers.
+        value.shape = parts[0].shape
+        value[...] = parts[0]
     else:
-        function, arguments, state, elements, entries, setter = parts
-        if isinstance(value, dict | set | list | collections.deque | bytearray):
-            replace_elements(value, function(*arguments))
-        fill_copy(value, state, elements, entries, setter)
+        restore_reduction(value, *parts)
 
 
-def restore_held_objects() -> None:
+def restore_held_objects(*other_roots: Any) -> None:
     """`make_worker` must run again, since it may have made some of the changes."""
-    if changed_objects := _native.list_changed_objects(_native.take_held_objects()):
+    if changed_objects := _native.list_changed_objects([*_native.take_held_objects(), *other_roots]):
         for value in reversed(changed_objects):
             restore_object(value)
         discard_workers()
+
+
+class InstanceSwitch:
+    def __init__(self) -> None:
+        self.search: Any = None
+
+    def select_search(self, search: Any) -> None:
+        """A `make_worker` will run again on its search, and may have changed an object of other instances."""
+        previous_search, self.search = self.search, search
+        if previous_search is not search:
+            restore_held_objects(*([previous_search] if hasattr(previous_search, "make_worker") else []))
+
+
+instance_switch = InstanceSwitch()

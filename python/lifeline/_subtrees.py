@@ -6,6 +6,7 @@ The result of a complete subtree depends neither on the order of its tasks nor o
 import collections
 import contextlib
 import enum
+import itertools
 import math
 import sys
 from collections.abc import Callable, Iterable
@@ -27,6 +28,7 @@ SELECTION_DURATION_S = 0.03
 MAX_SELECTION_DURATION_S = 0.25  # While no subtree has a result, or few tasks have run.
 TIMEOUT_S = 2.0  # Of each fork. A search with longer tasks starts that much later, and is not compared.
 MIN_TASK_COUNT = 200
+MAX_COMPARED_ARRAY_COUNT = 64  # Of one task.
 MAX_PREFIX_TASK_COUNT = 2000
 VERIFIED_TASK_COUNT = 8  # Of each type. So is each later one whose number is a power of 2.
 
@@ -169,9 +171,10 @@ class TaskDescriber(Describer):
 
 
 def has_linked_arrays(values: Iterable[Any]) -> bool:
-    """Whether two of them are arrays with the same base, which their copies do not share."""
+    """Whether two of them are arrays with common elements, which their copies do not have."""
     arrays = [value for value in values if is_exact_array(value) and value.flags.writeable]
-    return len({id(array if array.base is None else array.base) for array in arrays}) < len(arrays)
+    pairs = itertools.combinations(arrays[:MAX_COMPARED_ARRAY_COUNT], 2)
+    return any(sys.modules["numpy"].shares_memory(*pair) for pair in pairs)
 
 
 def has_only_integers(task: Any) -> bool:

@@ -12,6 +12,7 @@ from ._comparability import has_known_equality, has_known_order
 from ._job_definitions import find_job_definition, get_job_class_name, is_job_of_format_1
 from ._pickling import find_definition
 from ._reduction import get_type_traits, list_attributes, set_attributes
+from ._references import initial_objects
 
 # `Form` in native/conversion.hpp, and `Compound::Kind` in native/value.hpp.
 EXACT_FORM = 0
@@ -151,7 +152,7 @@ def reduce_dataclass(instance: Any, form: int) -> tuple[Any, ...]:
     compared_values = [getattr(instance, field.name) for field in fields if field.compare]
     other_values = [getattr(instance, field.name) for field in fields if not field.compare]
     reduction = "dataclass", [*get_job_class_name(type(instance)), *compared_values], other_values
-    attributes = {} if form == KEY_FORM else select_extra_attributes(instance, fields)
+    attributes = {} if form in (KEY_FORM, RESULT_KEY_FORM) else select_extra_attributes(instance, fields)
     return (*reduction, attributes) if attributes else reduction
 
 
@@ -166,10 +167,16 @@ def is_plain_data(value: Any, depth: int = MAX_ATTRIBUTE_DEPTH) -> bool:
 
 
 def select_extra_attributes(instance: Any, fields: tuple[dataclasses.Field[Any], ...]) -> dict[str, Any]:
-    """Return those that are no fields. One such as a parent or a model is omitted, so its use raises."""
+    """Return the public ones that are no fields. A parent or data of the search is omitted."""
     kind, attributes = type(instance), list_attributes(instance)
     names = attributes.keys() - {field.name for field in fields} - get_type_traits(kind).cached_names
-    selected = {name: attributes[name] for name in names if is_plain_data(attributes[name])}
+    names = {name for name in names if not name.startswith("_")}  # A cached hash fits only its process.
+    selected = {
+        name: attributes[name]
+        for name in names
+        if id(attributes[name]) not in initial_objects.references or getattr(kind, name, None) is not None
+        if is_plain_data(attributes[name])
+    }
     for name in sorted(names - selected.keys()):
         if getattr(kind, name, None) is not None and name not in get_type_traits(kind).slots:
             raise TypeError(

@@ -191,6 +191,26 @@ def test_dataclass_keeps_the_attributes_that_are_no_fields():
     assert (witness.energy, witness.moments.tolist(), hasattr(witness, "model")) == (-6.0, [1, -1], False)
 
 
+@dataclasses.dataclass(frozen=True)
+class Composition:
+    formula: str
+    _hash = None
+
+    def __hash__(self):
+        if self._hash is None:
+            object.__setattr__(self, "_hash", hash(self.formula))
+        return self._hash
+
+
+def test_hash_that_a_worker_has_cached_stays_there():
+    def add_key(_, context):
+        key = Composition("FeO")
+        context.add(({key: 1}, lifeline.Minimum(key)))
+
+    counts, item = lifeline.run(Calls(add_key), workers=1, compare_with_caller=False).result
+    assert (counts[Composition("FeO")], hash(item)) == (1, hash("FeO"))
+
+
 def test_attribute_that_would_return_with_the_value_of_its_class_is_refused():
     with pytest.raises(TypeError, match="`Configuration.energy`"):
         lifeline.run(Calls(add_configuration, [decimal.Decimal(6)]), workers=1)

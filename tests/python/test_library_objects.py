@@ -84,6 +84,11 @@ def test_random_change_of_an_object_of_a_library_is_refused(tmp_path):
     assert "`make_root` has changed `graph`" in solve_walks(tmp_path, "self.graph.add_edge()")
 
 
+def test_change_that_differs_only_in_the_workers_is_refused(tmp_path):
+    statement = "self.graph.add_edge(0, 2 if 'LIFELINE_PYTHON_LOCATIONS' in __import__('os').environ else 1)"
+    assert "not in the same way in each process" in solve_walks(tmp_path, statement)
+
+
 @mark_known_issue("instances may share the changed object, so no worker repeats", is_deterministic=True)
 def test_roots_of_a_list_may_fill_the_cache_of_a_library(tmp_path):
     statement = "return [line.result.optimum for line in lifeline.run([Walks(), Walks()]).result.instances]"

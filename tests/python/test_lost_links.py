@@ -127,6 +127,26 @@ def test_search_that_only_holds_such_objects_is_exact(search, result):
     assert lifeline.run(search, workers=2).result == result
 
 
+class RowPairs(lifeline.Search):
+    """The plain recursion would overwrite the scratch memory of a parent."""
+
+    def __init__(self):
+        self.rows, self.scratch = numpy.zeros((2, 2)), [0]
+
+    def make_root(self):
+        return 0, self.rows[0], self.rows[1]
+
+    def execute(self, task, context):
+        context.add(1)
+        self.scratch[0] = task[0] + 1
+        for _ in range(2 * (task[0] < 5)):
+            context.spawn((self.scratch[0], self.rows[0], self.rows[1]))
+
+
+def test_views_without_common_elements_need_no_link():
+    assert lifeline.run(RowPairs(), workers=2).result == 63
+
+
 class DistinctNumbers(lifeline.Enumeration):
     def make_root(self):
         return -1

@@ -1,5 +1,6 @@
 """A list of searches is one job with `--instances`."""
 
+import array
 import collections
 import json
 import math
@@ -140,6 +141,14 @@ class Spins:
         self.values = [1] * count
 
 
+class ReducedSpins(Spins):
+    def __init__(self, values):
+        self.values = list(values)
+
+    def __reduce__(self):
+        return ReducedSpins, (tuple(self.values),)
+
+
 class Flips(lifeline.Search):
     """Sums the magnetization over all ways to flip up to `flip_count` spins. Its tasks undo no flip."""
 
@@ -169,6 +178,8 @@ class Flips(lifeline.Search):
         dict.fromkeys(range(6), 1),
         numpy.ones(6),
         Spins(6),
+        ReducedSpins([1] * 6),
+        array.array("i", [1] * 6),
         collections.deque([1] * 6),
         collections.Counter(range(6)),
         collections.defaultdict(int, dict.fromkeys(range(6), 1)),
@@ -178,3 +189,31 @@ class Flips(lifeline.Search):
 def test_instances_may_share_a_root_that_their_tasks_change(start):
     instances = lifeline.run([Flips(start, count) for count in (1, 2, 3, 1)], workers=1).result.instances
     assert [instance.result for instance in instances] == [30, 60, 60, 30]
+
+
+class AppendedWeights(lifeline.Search):
+    """`make_worker` appends to a list of its search, and configures a model that all instances share."""
+
+    def __init__(self, model, weight):
+        self.model, self.weight, self.weights = model, weight, []
+
+    def make_worker(self):
+        self.weights.append(self.weight)
+        self.model.values = self.weight
+
+    def make_root(self):
+        return self.model, 0
+
+    def execute(self, task, worker, context):
+        model, level = task
+        time.sleep(0.0005 * (level == 8))
+        context.add((sum(self.weights) + model.values) * (level == 8))
+        for _ in range(2 * (level < 8)):
+            context.spawn((model, level + 1))
+
+
+def test_make_worker_gets_the_initial_search_in_each_call():
+    model, weights = Spins(0), range(1, 25)
+    searches = [AppendedWeights(model, weight) for weight in weights]
+    instances = lifeline.run(searches, nodes=2, workers=3).result.instances
+    assert [instance.result for instance in instances] == [512 * weight for weight in weights]
