@@ -12,7 +12,7 @@ record has the number up to which its shard's records were durable, so a gap bel
 without the directory can lose one write and deliver the next.
 
 **Cost.** 8 bytes in each record. If only `log-index` is replaced by an older one, the job needs `lifeline restart` although nothing is lost. A backup
-that replaces all logs and the index is a consistent earlier state, which nothing can show.
+that replaces all logs and the index is a consistent earlier state, which [only a later run can show](backup-replaces-all-newer-logs.md).
 
 **Test.** `test_logs_from_a_backup_are_refused_beside_a_newer_log`, `ClientLogFileTest.R211LogFromABackupIsNamedBesideANewerLog`,
 `ShardLogTest.ReplayReportsAGapInTheRecordsThatWereDurable`.

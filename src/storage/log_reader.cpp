@@ -51,7 +51,8 @@ LogFileSummary survey_file(const fs::path& run_path, const LogFileName& name, bo
 
 }  // namespace
 
-LogSurvey survey_logs(const fs::path& run_path, const LogFileIndex& index, SnapshotId snapshot) {
+LogSurvey survey_logs(const fs::path& run_path, const LogFileIndex& index, SnapshotId snapshot,
+                      const LogSizes& earlier_sizes) {
   // A file's name is above that of its predecessor, so each file is visited after the one that names it.
   std::map<LogFileName, bool, std::greater<>> is_named;
   for (const LogFileName& name : list_log_files(run_path)) {
@@ -64,7 +65,17 @@ LogSurvey survey_logs(const fs::path& run_path, const LogFileIndex& index, Snaps
   std::optional<LogFileName> unlisted_name;
   for (auto file = is_named.begin(); file != is_named.end() && file->first.covering_snapshot > snapshot;
        ++file) {
+    const std::size_t defect_count = survey.defects.size();
     const LogFileSummary summary = survey_file(run_path, file->first, file->second, survey);
+    survey.confirmed_sizes[file->first] = std::min(summary.confirmed_size.value_or(0), summary.intact_size);
+    if (const auto earlier = earlier_sizes.find(file->first); earlier != earlier_sizes.end() &&
+                                                              summary.intact_size < earlier->second &&
+                                                              survey.defects.size() == defect_count) {
+      survey.defects.push_back(
+          fmt::format("{} is an older copy, with {} of the {} bytes that a later run has found",
+                      (run_path.filename() / format_log_file_name(file->first)).string(), summary.intact_size,
+                      earlier->second));
+    }
     if (summary.previous_name) {
       is_named[*summary.previous_name] = true;
     }

@@ -19,15 +19,19 @@ struct LogPrefix {
 /// The files that hold records of each shard, so that no loader reads the logs of all nodes.
 using LogSources = std::map<ShardId, std::vector<LogPrefix>>;
 
+using LogSizes = std::map<LogFileName, std::uint64_t>;
+
 struct LogSurvey {
   LogSources sources;
+  LogSizes confirmed_sizes;                 ///< No crash makes a file shorter.
   std::set<SnapshotId> required_snapshots;  ///< Of all records.
   std::vector<std::string> defects;  ///< Each names a missing, damaged or outdated file in the job directory.
 };
 
 /// For a founder: reads the logs that `snapshot` does not cover, and checks that none of `index` is missing
-/// (R211).
-LogSurvey survey_logs(const std::filesystem::path& run_path, const LogFileIndex& index, SnapshotId snapshot);
+/// (R211), and that none is shorter than in `earlier_sizes`, the `confirmed_sizes` of earlier founders.
+LogSurvey survey_logs(const std::filesystem::path& run_path, const LogFileIndex& index, SnapshotId snapshot,
+                      const LogSizes& earlier_sizes = {});
 
 /// For a loader. It verifies each file once, and then reads only the records of the requested shard.
 class ShardLogReader {

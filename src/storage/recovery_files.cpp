@@ -9,6 +9,7 @@
 #include "storage/run_fence.hpp"
 #include "storage/snapshot_files.hpp"
 #include "storage/stored_journals.hpp"
+#include "storage/value_file.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -32,6 +33,21 @@ bool must_have_log_index(const JobDescription& description, std::uint32_t run_nu
 /// After any other end, members without the job directory may found a run of their own.
 bool is_stopped_by_end(const std::optional<RunEnd>& end) {
   return end && end->kind != RunEndKind::restarting;
+}
+
+/// R211: returns the sizes that the founders up to `last_run_number` have found for the logs of `run_number`.
+LogSizes read_earlier_log_sizes(const JobDirectory& directory, std::uint32_t run_number,
+                                std::uint32_t last_run_number) {
+  LogSizes sizes;
+  for (std::uint32_t run = run_number + 1; run <= last_run_number; ++run) {
+    if (const auto plan = read_value_file<ReplayPlan>(directory.get_run_path(run) / replay_plan_name);
+        plan && plan->log_run_number == run_number) {
+      for (const auto& [name, size] : plan->confirmed_sizes) {
+        sizes[name] = std::max(sizes[name], size);
+      }
+    }
+  }
+  return sizes;
 }
 
 /// R67, R211: throws UnreadableJobError if the start from `point` needs more than `approval`.
@@ -216,7 +232,8 @@ void RecoveryFiles::apply_last_member_memory(MemoryLimits& memory, std::uint32_t
   }
 }
 
-void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index) const {
+void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index,
+                             std::uint32_t last_run_number) const {
   const SnapshotName origin = point.get_origin();
   const auto damaged_snapshot =
       std::ranges::find(point.damaged_snapshots, run_number, &SnapshotName::run_number);
@@ -225,7 +242,8 @@ void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, cons
     return;  // A run releases no logged reply before its first snapshot.
   }
   const SnapshotId loaded_snapshot = run_number == origin.run_number ? origin.id : 0;
-  LogSurvey survey = survey_logs(directory_->get_run_path(run_number), index, loaded_snapshot);
+  LogSurvey survey = survey_logs(directory_->get_run_path(run_number), index, loaded_snapshot,
+                                 read_earlier_log_sizes(*directory_, run_number, last_run_number));
   point.log_losses.insert(survey.defects.begin(), survey.defects.end());
   if (const auto required = survey.required_snapshots.upper_bound(loaded_snapshot);
       has_damaged_snapshot && required != survey.required_snapshots.end() &&
@@ -235,6 +253,8 @@ void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, cons
   }
   if (run_number == origin.run_number) {
     point.replay_plan.log_sources = std::move(survey.sources);
+    point.replay_plan.log_run_number = run_number;
+    point.replay_plan.confirmed_sizes = std::move(survey.confirmed_sizes);
   }
 }
 
@@ -252,7 +272,7 @@ RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
       point.log_losses.insert(
           fmt::format("{} is missing or damaged", (run_path.filename() / log_index_name).string()));
     }
-    add_logs(point, run, index.value_or(LogFileIndex{}));
+    add_logs(point, run, index.value_or(LogFileIndex{}), last_run_number);
   }
   for (const SnapshotName snapshot : point.unlisted_object_snapshots) {
     point.log_losses.insert(fmt::format("replies to clients may depend on {}", describe_snapshot(snapshot)));

@@ -96,7 +96,8 @@ class RecoveryFiles {
   /// Fences runs 1 to `last_run_number`, chooses the snapshot, and finds what clients did after it.
   [[nodiscard]] RestartPoint survey_saved_work(const JobDescription& description,
                                                std::uint32_t last_run_number) const;
-  void add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index) const;
+  void add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index,
+                std::uint32_t last_run_number) const;
   void add_crashes(RestartPoint& point, std::uint32_t run_number) const;
   /// Lowers `memory`, which suffices for a snapshot of `first_run_number`, to that of the job's last members.
   void apply_last_member_memory(MemoryLimits& memory, std::uint32_t first_run_number,

@@ -1,4 +1,5 @@
 #include "restart_point_fixture.hpp"
+#include "storage/log_file.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -104,6 +105,30 @@ TEST_F(RestartPointTest, R211MissingIndexBlocksTheStart) {
   }
   approve_restart(3, {1, 1});
   EXPECT_EQ(find_restored_piece(), "1.1");
+}
+
+TEST_F(RestartPointTest, R211LogThatIsShorterThanALaterRunHasFoundItBlocksTheStart) {
+  save_snapshot(1, 1);
+  const fs::path run_path = directory_.get_run_path(1);
+  const LogFileName name{.covering_snapshot = 2, .writer = NodeId{1}, .sequence_number = 1};
+  LogFileWriter writer(run_path, name, {});
+  write_latest_file_entry(run_path, name);
+  const fs::path path = run_path / format_log_file_name(name);
+  std::vector<std::string> versions;
+  for (int index = 0; index < 2; ++index) {
+    writer.append_group(std::vector<ClientLogRecord>(1));
+    writer.confirm_size();
+    versions.push_back(read_file(path));
+  }
+  writer.append_group(std::vector<ClientLogRecord>(1));
+  found_run(2);
+  replace_file(path, versions[1]);  // A power loss can drop a group that served no reply.
+  EXPECT_THAT(find_point().log_losses, testing::IsEmpty());
+  replace_file(path, versions[0]);
+  expect_refusal("run-1/log-2-1-1 is an older copy");
+  approve_restart(2, {1, 1});
+  found_run(3);
+  EXPECT_TRUE(find_point().state.snapshot.is_loss_accepted);
 }
 
 TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAnApproval) {
