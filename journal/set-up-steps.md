@@ -33,4 +33,17 @@ and after a difference all existing constants become permanent. That leaks the l
 
 ## Earlier snapshots
 
-A step also carries its number among all calls. A shard looks for a record of that number first, so a job that 0.4.0 saved during its set-up code continues exactly.
+0.4.0 recorded a call under its number among all calls. The first version sent that number with each step, and looked it up.
+That was wrong: the new pickle of a constant can have another count of chunks, so [an update was repeated](bugs/upgrade-repeats-set-up-update.md). Only the last option below was built.
+
+| Option | Why not |
+|---|---|
+| Keep the pickler of 0.4.0 for its jobs | They would keep its wrong answers, and its pickles differ between processes too. |
+| Ask all shards which numbers belonged to constants | It is exact, but needs a new broadcast in set-up code that cannot tell whether its phase is an old one. |
+| Match the records of one id prefix in order | It needs no argument. But calls on objects with a chosen home take two routes, so a shared prefix would fail correct C++ jobs. |
+| **Give the K-th call with a hash the K-th record with that hash** | Chosen. Equal calls reach their shard in order. The loader of an earlier format marks the records, and the first step indexes them. |
+
+The old hash of a `get_or_insert` includes the value, whose pickle has changed too. Before any constant, its number still finds the record. After one it runs again, which returns the stored entry.
+That would be wrong if 0.4.0 had destroyed the table afterwards, so the shard looks for that record and then fails the job.
+
+By reading, one gap remains: an `add` after a constant is repeated if its addend has another encoding than in 0.4.0. Numbers, arrays and dicts of them have not.

@@ -16,13 +16,14 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
-from . import _module_pickling, _pickling
+from . import _module_pickling, _native, _pickling
 from ._copying import equal_copies, has_plain_identity
 from ._description import Describer
 from ._module_pickling import HANDLE_TYPES, LOCK_MAKERS, VariableCodec, VariableDescription
 from ._reduction import (
     DATACLASS_SENTINEL_NAMES,
     LRU_CACHE_TYPE,
+    get_type_traits,
     import_cloudpickle,
     is_user_class,
     set_attributes,
@@ -227,10 +228,47 @@ def is_equivalent(own_value: Any, value: Any) -> bool:
     return own_texts == texts
 
 
+def is_same_state(own_value: Any, own_state: Any, state: Any) -> bool:
+    """A `cached_property` counts only if `state` has its value, and `own_value` computes another."""
+    names = get_type_traits(type(own_value)).cached_names
+    if names and type(own_state) is type(state) is tuple and len(own_state) == len(state) == 2:  # With slots.
+        return is_same_state(own_value, own_state[0], state[0]) and is_equivalent(own_state[1], state[1])
+    if not names or not all(part is None or type(part) is dict for part in (own_state, state)):
+        return is_equivalent(own_state, state)
+    own_variables, variables = (
+        {name: value for name, value in (part or {}).items() if name not in names}
+        for part in (own_state, state)
+    )
+    for name in sorted(names.intersection(state or ())):
+        initial_objects.prepare_worker()
+        try:
+            own_variables[name], variables[name] = getattr(own_value, name), state[name]
+        except Exception:  # The task has assigned that value.
+            return False
+    return is_equivalent(own_variables, variables)
+
+
+def is_unchanged_copy(own_value: Any, value: Any) -> bool:
+    copies = copy.copy(own_value), value
+    if (names := get_type_traits(type(own_value)).cached_names) and hasattr(value, "__dict__"):
+        if copies[0] is own_value or not is_same_state(own_value, vars(copies[0]), vars(value)):
+            return False
+        copies = copies[0], copy.copy(value)
+        for part in copies:
+            for name in names:
+                part.__dict__.pop(name, None)
+    return is_equivalent(*copies)
+
+
 def select_object(reference: Reference, value: Any) -> Any:
     """Return the initial object if it has the state of `value`, and otherwise `value`."""
     own_value = initial_objects.find_object(reference)
-    return own_value if is_equivalent(copy.copy(own_value), value) else value
+    if type(own_value) is not type(value):
+        return value
+    if is_unchanged_copy(own_value, value):
+        return own_value
+    _native.record_copy(own_value)
+    return value
 
 
 def find_object(reference: Reference, kind: type) -> Any:
@@ -240,6 +278,7 @@ def find_object(reference: Reference, kind: type) -> Any:
     value: Any = object.__new__(kind)
     if type(own_value) is kind:
         equal_copies.add_copy(value, own_value)
+        _native.record_copy(own_value)
     return value
 
 
@@ -248,7 +287,7 @@ def restore_state(value: Any, reference_and_state: list[Any]) -> None:
     reference, state = reference_and_state
     if value is not initial_objects.find_object(reference):
         set_state(value, state, None if hasattr(type(value), "__setstate__") else set_fields)
-    elif not is_equivalent(value.__getstate__(), state):
+    elif not is_same_state(value, value.__getstate__(), state):
         copied_references.get().add(reference)
 
 

@@ -367,6 +367,11 @@ TaskCopy make_canonical_copy(const TaskCopy& task) {
 void define_task_copies(py::module_& module) {
   module.def("take_snapshots", take_snapshots);
   module.def("add_cached_value", add_cached_value);
+  module.def("record_copy", [](py::handle object) {
+    if (Snapshot* const snapshot = find_snapshot(object.ptr())) {
+      record_copy(*snapshot);
+    }
+  });
   module.def("take_copied_objects", take_copied_objects);
   module.def("take_held_objects", take_held_objects);
   module.def("list_holders", list_holders);

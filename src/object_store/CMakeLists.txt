@@ -10,6 +10,7 @@ lifeline_add_layer(object_store
     object_state.cpp
     object_store.cpp
     object_store_accumulators.cpp
+    object_store_earlier_steps.cpp
     object_store_held_updates.cpp
     object_store_marks.cpp
     object_store_references.cpp

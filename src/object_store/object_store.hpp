@@ -66,7 +66,7 @@ class ObjectStore {
   /// Executes a step of the set-up code of phase `phase_index` once, and then repeats its result.
   OperationResult execute_set_up_step(const Operation& operation, std::uint64_t phase_index);
 
-  /// Whether execute_set_up_step() would execute `operation`.
+  /// Whether execute_set_up_step() would execute `operation`, unless an earlier release has.
   [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
   /// Returns the phase of the recorded steps, if they have at least `min_byte_count`, or if tasks of that
@@ -107,6 +107,9 @@ class ObjectStore {
 
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
   void mark_version_1_values();
+
+  /// Marks the recorded steps as those of a snapshot of a version before 5.
+  void mark_earlier_steps();
 
   /// Returns this store's entries of the Table with `group`, or null.
   [[nodiscard]] const ObjectTable* find_table(std::uint64_t group) const;
@@ -166,8 +169,14 @@ class ObjectStore {
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);
   static ObjectKey make_shared_record_key(std::uint64_t record_hash);
-  /// Returns the key of the record of a step, and the hash that the record has as its type.
-  [[nodiscard]] std::pair<ObjectKey, std::uint64_t> identify_step(const Operation& operation) const;
+  /// Returns the key of the record of a step. The type of that record is hash_repeated_step().
+  static ObjectKey identify_step(const Operation& operation);
+  [[nodiscard]] bool has_earlier_steps() const;
+  void index_earlier_steps();
+  [[nodiscard]] std::uint64_t count_matched_steps(std::uint64_t step_hash) const;
+  [[nodiscard]] std::optional<StoredObject> find_unmatched_step(std::uint64_t step_hash) const;
+  /// Gives `operation` the record that an earlier release has made for it, if there is one.
+  CallStatus adopt_earlier_step(const Operation& operation);
   static ObjectTable select_set_up_steps(const ObjectTable& steps, HashRange range);
   /// May store a shared record, to which the returned one refers.
   Bytes make_step_record(const Operation& operation, OperationResult result);

@@ -38,29 +38,18 @@ ObjectKey ObjectStore::make_shared_record_key(std::uint64_t record_hash) {
   return {.address = make_address(encode(CallStatus::reply_full, record_hash)), .group = set_up_group};
 }
 
-std::pair<ObjectKey, std::uint64_t> ObjectStore::identify_step(const Operation& operation) const {
+ObjectKey ObjectStore::identify_step(const Operation& operation) {
   const std::optional<CallStep> step = CallStep::unpack_numbers(operation.set_up_step);
   if (!step) {
-    return {make_step_key(operation.set_up_step), hash_repeated_step(operation)};
+    return make_step_key(operation.set_up_step);
   }
-  const ObjectKey earlier_release_key = make_step_key(step->call_number);
-  if (const std::optional<StoredObject> record = find_object(earlier_release_key)) {
-    // That release has hashed the inserted value too, which this one may encode otherwise. The record is
-    // certainly that of this call unless the chunks of a constant have preceded it.
-    const bool is_same_insertion =
-        operation.opcode == Opcode::get_or_insert && step->call_number == step->sequence_number;
-    return {earlier_release_key, is_same_insertion ? record->type
-                                                   : hash_set_up_step(operation.key.address, operation.opcode,
-                                                                      operation.argument)};
-  }
-  return {{.address = make_address(encode(step->sequence_number, get_step_sequence(operation))),
-           .group = set_up_group},
-          hash_repeated_step(operation)};
+  return {.address = make_address(encode(step->sequence_number, get_step_sequence(operation))),
+          .group = set_up_group};
 }
 
 bool ObjectStore::is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const {
   return phase_index > summary_.set_up_phase_index ||
-         (phase_index == summary_.set_up_phase_index && !find_object(identify_step(operation).first));
+         (phase_index == summary_.set_up_phase_index && !find_object(identify_step(operation)));
 }
 
 OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
@@ -68,7 +57,12 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
     return {CallStatus::cancelled};
   }
   advance_set_up_phase(phase_index);
-  const auto [step, operation_hash] = identify_step(operation);
+  if (const CallStatus status = has_earlier_steps() ? adopt_earlier_step(operation) : CallStatus::ok;
+      status != CallStatus::ok) {
+    return {status};
+  }
+  const ObjectKey step = identify_step(operation);
+  const std::uint64_t operation_hash = hash_repeated_step(operation);
   if (const std::optional<StoredObject> record = find_object(step)) {
     return record->type == operation_hash ? read_set_up_result(record->state)
                                           : OperationResult{CallStatus::nondeterministic_set_up};

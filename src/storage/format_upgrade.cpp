@@ -1,5 +1,7 @@
 // The earlier format versions, in the notation of docs/snapshot-format.md.
 //
+// Version 4 records each step of set-up code under its number among all calls.
+//
 // Version 3 has one section for each shard, and client journals in place of client logs. Version 2 also lacks
 // record 4 of the manifest.
 //
@@ -138,6 +140,14 @@ std::vector<Bytes> upgrade_shard(const Version1Manifest& manifest, ShardId shard
   std::vector<Bytes> upgraded = upgrade_channel_record(pieces.at(0));
   std::ranges::move(pieces | std::views::drop(1), std::back_inserter(upgraded));
   return upgraded;
+}
+
+Bytes make_earlier_steps_piece() {
+  ObjectStore store;
+  store.mark_earlier_steps();
+  const auto capture = store.capture_state();
+  capture->read_piece();  // The summary.
+  return Bytes(join_splices(capture->read_piece().value()).get_view());
 }
 
 }  // namespace lifeline::detail

@@ -46,4 +46,7 @@ SnapshotManifest upgrade_manifest(const Version1Manifest& manifest);
 /// `pieces` are the records of the shard's file after its header, so the first is the channel record.
 std::vector<Bytes> upgrade_shard(const Version1Manifest& manifest, ShardId shard, std::vector<Bytes> pieces);
 
+/// Returns the piece to restore after those of an object shard of a version before 5.
+Bytes make_earlier_steps_piece();
+
 }  // namespace lifeline::detail

@@ -170,6 +170,7 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
         !has_search_files) {  // Versions 2 and 3 have added one.
       throw DecodeError(fmt::format("the file has {} records", records.size()));
     }
+    reader.version_ = version;
     reader.problem_fingerprint_ = records[0];
     if (version == 1) {
       reader.manifest_ =
@@ -238,6 +239,9 @@ void SnapshotReader::read_shard(ShardId id, const std::function<void(Bytes)>& co
         consume(std::move(piece));
       }
     });
+  }
+  if (version_ < 5 && entry->kind == ShardKind::objects) {
+    consume(make_earlier_steps_piece());
   }
 }
 

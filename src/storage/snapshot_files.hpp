@@ -58,6 +58,7 @@ class SnapshotReader {
   void read_extent(ShardId shard, const FileExtent& extent, const std::function<void(Bytes)>& consume) const;
 
   std::filesystem::path path_;
+  std::uint32_t version_ = 0;
   std::string problem_fingerprint_;
   SnapshotManifest manifest_;
   std::optional<std::uint64_t> unix_time_ns_;

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import lifeline
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 pytestmark = pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the job has bytecode of Python 3.11")
 
@@ -59,7 +60,35 @@ def test_finished_job_refuses_an_edited_script(project_directory, text, edited_t
 @pytest.mark.parametrize("name", ["keys", "set-up"])
 def test_values_that_are_now_encoded_otherwise_match_the_saved_ones(tmp_path, name):
     """The keys are Counters with zeros, and enums. The set-up code has inserted a dataclass."""
-    process = run_project(upgrade_project(name, tmp_path))
+    assert_exact_resumption(run_project(upgrade_project(name, tmp_path)))
+
+
+def assert_exact_resumption(process):
     assert "from snapshot" in process.stderr and process.returncode == 0, process.stderr
     state, result, expected_result = json.loads(process.stdout)
     assert (state, result) == ("finished", expected_result)
+
+
+def test_constant_with_another_count_of_chunks_repeats_no_update(tmp_path):
+    """The set-up code has stored two lists of dataclasses, each before updates and an insertion."""
+    assert_exact_resumption(run_project(upgrade_project("constants", tmp_path)))
+
+
+@mark_known_issue("the record of the insertion has a shifted number and another hash", is_deterministic=True)
+def test_insertion_between_a_constant_and_the_destruction_of_its_table_is_found(tmp_path):
+    process = run_project(upgrade_project("destroyed-table" if HAS_TRIGGER else "set-up", tmp_path))
+    assert_promise(process.returncode == 0, process.stderr, "nondeterministic_set_up" in process.stderr)
+    assert_exact_resumption(process)
+
+
+def test_objects_of_saved_tasks_keep_their_identity_with_a_filled_cached_property(tmp_path):
+    assert_exact_resumption(run_project(upgrade_project("cached", tmp_path)))
+
+
+def test_identity_test_of_an_object_that_saved_tasks_have_changed_is_refused(tmp_path):
+    stderr = run_project(upgrade_project("changed", tmp_path)).stderr
+    assert "InputError" in stderr and "a copy of `search.origin`" in stderr
+
+
+def test_table_finds_its_saved_counter_keys(tmp_path):
+    assert_exact_resumption(run_project(upgrade_project("counters", tmp_path)))

@@ -244,17 +244,27 @@ TEST_F(RepeatedSetUp, ConstantOfEitherExecutionKeepsThoseThatItRefersTo) {
 TEST_F(RepeatedSetUp, FindsTheStepsOfASnapshotThatNumbersAllCallsInOneSequence) {
   create_counters();
   const ObjectAddress address = make_address("x");
-  get_store(address).execute_set_up_step(
-      {{.key = {.address = address}, .type = counter_type, .set_up_step = 4, .opcode = Opcode::fetch_add},
-       encode(std::int64_t{1})},
-      2);
-  EXPECT_EQ(run_set_up(2,
-                       [](SetupContext& context) {
-                         std::ignore = TextConstant(context, std::string(2 * piece_bytes, 'a'));
-                         EXPECT_EQ(Counter("x").fetch_add(context, 1), 0);
-                       }),
-            "");
-  expect_counters(1, 0);
+  // The constant had three chunks.
+  for (const std::uint64_t call_number : {4, 5, 6}) {
+    get_store(address).execute_set_up_step({{.key = {.address = address},
+                                             .type = counter_type,
+                                             .set_up_step = call_number,
+                                             .opcode = Opcode::fetch_add},
+                                            encode(std::int64_t{1})},
+                                           2);
+  }
+  get_store(address).mark_earlier_steps();
+  for (const std::size_t size : {std::size_t{1}, 2 * piece_bytes, 3 * piece_bytes}) {
+    EXPECT_EQ(run_set_up(2,
+                         [size](SetupContext& context) {
+                           std::ignore = TextConstant(context, std::string(size, 'a'));
+                           for (std::int64_t expected = 0; expected < 5; ++expected) {
+                             EXPECT_EQ(Counter("x").fetch_add(context, 1), expected);
+                           }
+                         }),
+              "");
+  }
+  expect_counters(5, 0);
 }
 
 }  // namespace
