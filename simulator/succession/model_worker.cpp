@@ -50,7 +50,7 @@ void ModelWorker::poll_restore() {
                                       run_->state->updates.size()));
       return world_->checker->on_restore(run_->job.run_number, *run_->state);
     } else {
-      world_->trace_event("fails to load: " + event->bytes);
+      world_->trace_event("fails to load: " + std::string(event->bytes.get_view()));
       return run_->end_run(RunState::lost, true);
     }
   }

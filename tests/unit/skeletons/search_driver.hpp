@@ -30,7 +30,7 @@ void process_bag(const Search& search, typename Search::Bag& bag, std::uint64_t 
   const detail::RoundOf<Search> round{};
   typename Search::Result result{};
   BagContext<Search> context({.signal = &signal, .task_limit = task_limit}, result, round,
-                             outcome.service.get(), nullptr, nullptr, &outcome.bound_state);
+                             outcome.service.get(), false, nullptr, &outcome.bound_state);
   outcome.task_count += bag.process(search, context);
   lifeline::combine(outcome.result, detail::decode<typename Search::Result>(detail::encode(result)));
 }

@@ -273,7 +273,7 @@ lifeline::testing::SearchOutcome<ComponentSearch> run_round(const ComponentSearc
   lifeline::testing::SearchOutcome<ComponentSearch> outcome;
   const std::atomic<std::uint32_t> signal = 0;
   lifeline::BagContext<ComponentSearch> context({.signal = &signal, .task_limit = task_limit}, outcome.result,
-                                                round, outcome.service.get(), nullptr, nullptr,
+                                                round, outcome.service.get(), false, nullptr,
                                                 &outcome.bound_state);
   outcome.task_count = search.make_root_bag(round).process(search, context);
   return outcome;

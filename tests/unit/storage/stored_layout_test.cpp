@@ -51,7 +51,8 @@ std::string describe_fields(std::index_sequence<Indices...> /*indices*/) {
 /// A number is described by its encoded size.
 template <typename T>
 std::string describe_layout() {
-  if constexpr (std::is_same_v<T, SharedBytes> || std::is_convertible_v<T, BytesView>) {
+  if constexpr (std::is_same_v<T, SharedBytes> || std::is_same_v<T, SplicedBytes> ||
+                std::is_convertible_v<T, BytesView>) {
     return "bytes";
   } else if constexpr (requires { describe_wrapper(std::type_identity<T>()); }) {
     return describe_wrapper(std::type_identity<T>());
