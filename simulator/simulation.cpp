@@ -1,5 +1,6 @@
 #include "simulation.hpp"
 
+#include "checkers/directory_wait.hpp"
 #include "core/check.hpp"
 
 namespace lifeline::detail::simulator {
@@ -88,13 +89,14 @@ void Simulation::check_solution_file() const {
   }
 }
 
-/// The same holds for a run that has unloaded shards, and no process with the job directory.
+/// The same holds for a run that has unloaded shards or must publish, and no process with the job directory.
 void Simulation::supply_storage() {
   const View& view = cluster_.get_latest_view();
   const ProcessList& processes = cluster_.get_live_processes();
-  if (view.has_unloaded_shard() && !view.has_ended() && !view.are_all_leaving() &&
-      std::ranges::none_of(processes,
-                           [](const Process* process) { return process->get_spec().has_shared_directory; })) {
+  if ((view.has_unloaded_shard() || awaits_directory(cluster_, view)) && !view.has_ended() &&
+      !view.are_all_leaving() && std::ranges::none_of(processes, [](const Process* process) {
+        return process->get_spec().has_shared_directory;
+      })) {
     cluster_.start_process();
   }
 }

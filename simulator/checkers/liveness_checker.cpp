@@ -1,5 +1,6 @@
 #include "checkers/liveness_checker.hpp"
 
+#include "checkers/directory_wait.hpp"
 #include "core/check.hpp"
 #include "object_store/routing_table.hpp"
 #include "topology/shard_loading.hpp"
@@ -157,7 +158,7 @@ void LivenessChecker::check_progress() {
                          }));
   } else if (view.has_ended()) {
     timeout += done_timeout;
-  } else if (view.slots.empty() || view.recovery.suspension) {
+  } else if (view.slots.empty() || view.recovery.suspension || awaits_directory(*cluster_, view)) {
     return;  // The run waits for workers or for the disk. Simulation::finish bounds that.
   } else if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
                return shard.replicas.empty() && !shard.is_unloaded;

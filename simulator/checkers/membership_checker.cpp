@@ -1,5 +1,6 @@
 #include "checkers/membership_checker.hpp"
 
+#include "checkers/directory_wait.hpp"
 #include "checkers/shard_state.hpp"
 #include "core/check.hpp"
 #include "core/trace.hpp"
@@ -127,10 +128,11 @@ void MembershipChecker::check_outcome(const View& view) const {
     case RunState::finished:
       return check_result(view);
     case RunState::lost:
-      is_justified = std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
-        return shard.is_unloaded ? shard.id == cluster_->get_directory().get_damaged_shard()
-                                 : is_budget_exceeded && shard.replicas.empty();
-      });
+      is_justified = awaits_directory(*cluster_, view) ||
+                     std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+                       return shard.is_unloaded ? shard.id == cluster_->get_directory().get_damaged_shard()
+                                                : is_budget_exceeded && shard.replicas.empty();
+                     });
       break;
     case RunState::suspended:
       is_justified = is_budget_exceeded || faults_->has_requested_suspension();

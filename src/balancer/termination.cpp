@@ -56,6 +56,9 @@ void TerminationDetector::on_view(const TreePosition& position) {
   has_completed_wave_ = false;
   final_summary_.reset();
   is_complete_ = false;
+  if (context_.get_view().find_directory_holder() != nullptr) {
+    directory_deadline_ = never;
+  }
 }
 
 void TerminationDetector::poll() {
@@ -292,6 +295,11 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
   // R133: the solution file of a later run may be at the same path.
   if (outcome->is_final && summary.has_clients && summary.solutions.size > 0 &&
       context_.get_view().find_directory_holder() == nullptr) {
+    directory_deadline_ =
+        std::min(directory_deadline_, context_.get_time() + context_.get_settings().recovery_timeout);
+    if (!context_.is_due(directory_deadline_)) {
+      return context_.trace_branch("publication_awaits_directory");
+    }
     final_summary_.reset();
     return coordinator_.propose_outcome(
         {.state = RunState::lost,

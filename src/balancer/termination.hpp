@@ -71,7 +71,8 @@ class TerminationDetector {
   PendingValue<PhaseOutcome> outcome_;
   std::uint64_t outcome_phase_index_ = 0;
   SharedBytes outcome_incumbent_;
-  bool is_complete_ = false;  ///< No further wave can succeed or is needed in this epoch.
+  Time directory_deadline_ = never;  ///< Until then, a finished search waits for a member with the directory.
+  bool is_complete_ = false;         ///< No further wave can succeed or is needed in this epoch.
 };
 
 }  // namespace lifeline::detail

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -109,16 +110,25 @@ def test_all_members_report_a_confirmed_result(cluster, search, start_client):
     assert json.loads(watcher.read_stdout().splitlines()[-1])["state"] == "finished"
 
 
-def test_run_without_the_directory_publishes_no_solutions(cluster, start_client):
+@pytest.mark.parametrize("does_writer_return", [False, True])
+def test_solutions_are_published_only_with_the_directory(cluster, start_client, does_writer_return):
     project = Project(cluster, cluster.directory / "project")
     project.solution_path.parent.mkdir(parents=True)
     cluster.program, cluster.job_directory = PROGRAM, project.job_directory
-    writer = cluster.start_node(*project.get_arguments(), *BESIDE_FILE_OPTIONS, worker_count=0)
+    options = [*BESIDE_FILE_OPTIONS, "--recovery-timeout-s", 600 if does_writer_return else 3]
+    writer = cluster.start_node(*project.get_arguments(), *options, worker_count=0)
     writer.wait_for_event("joined")
     start_client().run_operation("create", "x", value=1)
     member = start_seed_member(cluster, writer.get_address(), "--join-timeout-s", 10, worker_count=0)
     cluster.remove_nodes([writer])
     start_seed_member(cluster, member.get_address(), worker_count=RESUME_WORKER_COUNT)
+    if does_writer_return:
+        wait_until(lambda: project.measure_output_size() > 990_000, "nearly all solutions")
+        time.sleep(2)
+        assert not project.solution_path.exists()
+        process = cluster.start_node("--json", worker_count=0)
+        assert project.assert_exact_answer(process)["statistics"]["run_count"] == 1
+        return
     member.assert_exit_code(75)
     assert "no member has the job directory" in member.wait_for_event("run_ended")["detail"]
     cluster.kill_processes()
