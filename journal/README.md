@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replication: adopt the longest log, and never undo an entry](replication-log.md)
 - [Placement of replicas](placement.md)
 - [The order of copies in a handover](handover-order.md)
+- [Changes of membership on saturated machines](overload-limits.md)
 - [Shares of the pools by speed](pool-shares.md)
 - [Waves under constant churn](waves-and-views.md)
 - [Task shards retire](shard-retirement.md)
@@ -70,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Storing and moving objects](object-storage.md)
 - [Deferred updates and bounds](deferred-updates.md)
 - [A repeated task must not see its own past](repeated-tasks.md)
+- [Telling a repeated step of set-up code from a new one](set-up-steps.md)
 - [A repeated task undoes a client's update](uncommitted-updates.md)
 - [Reads that share packets](read-batches.md)
 - [Table reads at memory speed](table-reads.md)
@@ -97,6 +99,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Client journals](client-journals.md)
 - [A replay of client journals that is deferred to each update's round](deferred-journal-replay.md)
 - [The job directory](job-directory.md)
+- [One guard and one set of rules for the files of a job](job-files.md)
 - [Job identity](job-identity.md)
 - [Saved work in a job directory](saved-work.md)
 - [Leads about the job directory that did not reproduce](leads-not-reproduced.md)
@@ -122,7 +125,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [Crashes of user code, and `replay`](user-code-crashes.md)
 - [Tasks that exhaust a node's memory](memory-exhaustion.md)
 - [Worker processes](worker-processes.md)
+- [When a worker may be a fork](independent-workers.md)
 - [The Python binding](python.md)
+- [One description of a Python search](python-transfer.md)
+- [Python tasks by value](python-tasks-by-value.md)
+- [Which Python values the nodes may compare](python-values.md)
 - [Changes to imported Python modules](module-state.md)
 - [Comparing a Python search with its caller](caller-comparison.md)
 - [Checks that hold for every Python task](python-every-task.md)

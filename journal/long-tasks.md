@@ -42,4 +42,4 @@ And a thief could take the finisher's own children before the view: a node or a 
 ## Cube-and-conquer
 
 An interrupted call of a CDCL solver is lost with its node, since the learned clauses stay in the solver. The example therefore limits each call to 10,000 conflicts and halves the cube,
-so its progress is a list of cubes, which it can hand over at any time. [Performance](../docs/performance.md#branch-and-bound) has the cost of leaves.
+so its progress is a list of cubes, which it can hand over at any time. [Performance](../docs/performance.md#branch-and-bound-and-instances) has the cost of leaves.

@@ -4,7 +4,7 @@
 
 Energy functions are written in NumPy. Called from worker threads under one interpreter lock, a NumPy search took 4.4 s sequentially and 19.3 s on four workers.
 [Worker processes](worker-processes.md) remove the lock. The binding must add no second scheduler, skeleton or protocol, and a task must cost about as much as a Python call.
-[Performance](../docs/performance.md#python) has the current figures. All timings below are from a host with three to four runnable threads for each core, so they are rough.
+[Performance](../docs/performance.md#python-and-worker-processes) has the current figures. All timings below are from a host with three to four runnable threads for each core, so they are rough.
 
 ## What a node is
 

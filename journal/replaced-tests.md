@@ -401,4 +401,35 @@ Two models that did not write these changes checked them. Tests that only moved,
 | `test_changed_value_of_a_cached_property_is_passed_by_value`, and its form with a frozen dataclass | Strict expected failures again, since their fix was undone |
 | `test_founder_of_a_growing_table...`, `test_replicas_of_a_table_that_tasks_read...`, `test_job_ends_within_5_s...` | These heavy tests lost their marks after one passing run each. |
 
-`PoolShare.SaturatedMemberGivesUpMostOfItsPartitions` changed after that review, and has had none. With the same workload, seeds and limits, seed 1 is now [an expected failure](bugs/small-partitions-hide-a-slow-node.md).
+## Changes since dc1d2e01
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every change of an existing test or checker, and the new tests. Changes that only follow a new type are not listed.
+
+### Looser
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PoolShare.SaturatedMemberGivesUpMostOfItsPartitions` | Commit 6598a855 made seed 1 [an expected failure](bugs/small-partitions-hide-a-slow-node.md). | **Restored,** since the bug is fixed. The excuse had checked the result first, and kept the workload and limits. But it applied to every seed, so seeds 2 and 3 could have regressed unnoticed. |
+| Checker `idle cluster` | Its second starts anew with each join that precedes the key pool. | **Looser, kept.** The system waits 0.6 s after such a join by design. Joins that postpone the pool for ever now pass this checker, although that once [hid a bug](#weakened-and-the-earlier-form-fails) of `check`. |
+| `test_launcher_that_starts_after_the_end_prints_the_result` | The late launcher starts 6 s after the printed result, within a join timeout of 300 s, instead of after the first launcher's exit. | **Weaker, kept.** The earlier form needed an answer when no process was left. The new one still exceeds the 5 s of the bug, and a second test requires the exit. |
+| `test_members_that_have_left_their_directory_join_its_next_run` | Replaced by `test_unconfirmed_results.py` and a narrower expected failure | **Weaker, kept.** It required one run, which [no protocol can give](unconfirmed-results.md). The new tests require one answer, and the expected failure accepts only exit code 0 after the directory's exact result. |
+| `ShardLogTest.ReadAfterFinishOmitsTheValueOfAnAbandonedTask` | Its successors require `rolled_back_update_read`. | **Weaker, kept.** The expected failure asked for the older value. A wrong answer has become a failed job, which remains a known issue. |
+| `test_unrelated_kills_during_memory_alerts_do_not_fail_the_job` | It lost its mark, gained a case with eight kills, and is skipped if a node has no alert. | As strict for three kills, whose alerts it now verifies. The new case accepted any exit code 1; **restored** to the error of exhausted memory. Other tests of that file fail if alerts are missing. |
+| `test_slow_make_search_delays_no_instance_line` | A unit test counts the constructions. | **Narrower.** Nothing tests that the lines of one report are formatted in parallel, or the delay of a real line. |
+| `test_very_large_task_evicts_no_node` | It requires the result instead of `task_too_large`, and is heavy. | Stricter, but CI no longer runs several nodes with a task that is large for their lease. It runs `LargeValues`, which compares the addresses of the buffers. |
+| `test_value_that_cannot_be_sent_is_refused_unless_it_is_process_state` | Its task now uses the value. | Weaker by design. New tests cover the unused value, and a task that catches the refusal. |
+| `test_instances_do_not_share_a_table_that_a_task_builds`, `test_search_that_draws_from_the_seed_of_a_parser_is_refused`, `test_later_job_is_refused_if_main_has_changed_its_state` | Their cases with a `thread_local` table or a seed are no longer refused. | Stricter: new tests require the exact results of those cases. |
+
+### As strict
+
+| Test | Change |
+|---|---|
+| The former expected failures of refusals, stalls, lost workers and reloading | They moved to the ordinary files with their workloads, and require what they used to promise. |
+| The expected failures of set-up code, moves, stripped programs, `final` classes and instances | Each was narrowed to the case that remains, and still accepts only its symptom. The fixed case has an ordinary test. |
+| The tests of a monitor's hanging mount, of the tasks behind a long one, and of the lines beside large instances | The default timeout replaces 2 to 5 s. Each bug lasted until the test released it, so any timeout shows it. |
+| `test_write_after_the_update_of_a_task_takes_about_a_second` | A unit test requires the marker of an urgent batch, and `BoundRules` the flush of such a batch. No test measures the write. |
+| `test_list_of_a_search_with_keys_takes_linear_time` | A count of encodings replaces a ratio of CPU times. |
+| `ChunkResults.ResultOfAChunkOfRelease04IsKeptByFinish` | A scenario with a crash and a unit test require the result. Neither reads a real snapshot of 0.4.0. |
+| `test_directory_of_all_users_keeps_its_mode` | It asserted the warning, and now the mode of each entry. |
+| `RepeatedSetUp.FindsTheStepsOfASnapshotThatNumbersAllCallsInOneSequence` | It has three records and three sizes of the constant instead of one. |
+| The NFS scenario with `memory.high` | It lost its mark, and keeps its 45 s. |

@@ -68,7 +68,7 @@ for the link, because a short test underestimates the fast side. A node that is 
 ## Healthy nodes
 
 On real processes, nobody was removed with a third of a core, with all nodes stopped for 95% of the time, or with one long task among four idle nodes
-that shared one core with 30 busy loops. A node that shared its core with 40 busy loops was removed after 2.6 s. [Performance](../docs/performance.md#slow-nodes) has the costs. Its link rows precede the fixes for delayed join requests and outages, and its CPU rows the rule on the worst samples.
+that shared one core with 30 busy loops. A node that shared its core with 40 busy loops was removed after 2.6 s. [The measurements](measurements.md#slow-nodes) have the costs. Their link rows precede the fixes for delayed join requests and outages, and its CPU rows the rule on the worst samples.
 
 ## Two nodes that are cut off together
 

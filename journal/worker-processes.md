@@ -24,7 +24,7 @@ One takes about 18 µs, so batches last 4 ms in place of 0.2 ms. That alone left
 - A batch above 5 ms counted as a long task, and made the worker isolate its next ones. The threshold for a batch of several tasks is now 25 batch durations, which is the same 5 ms for threads.
 - A batch grew fourfold at most, so each new chunk began with five short ones. For processes it grows 32-fold.
 
-The two changes were not timed separately. The host was overloaded, so [the figures](../docs/performance.md#worker-processes) are CPU times. Large maps miss the goal because a process cannot move its entries into the node's tables, and
+The two changes were not timed separately. The host was overloaded, so [the figures](../docs/performance.md#python-and-worker-processes) are CPU times. Large maps miss the goal because a process cannot move its entries into the node's tables, and
 encodes them instead. Short rounds miss it because each chunk costs three round trips or more, and each round one to make the bag.
 
 At first each such encoding was an ordinary delta. Its rate limit let the private maps outgrow the cache, and the final merge got every key once for each worker. The node's threads now merge them into one

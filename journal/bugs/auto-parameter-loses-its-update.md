@@ -8,4 +8,4 @@ Known from [the design of optional members](../optional-members.md).
   `visit`, `make_next_child`, `make_next_move`, `apply_move`, `undo_move` and a fold's `combine`, but no floating-point number or final class.
 - **Open.** A private member of a final class. Access control is part of every expression that names it, so only an ambiguous look-up in a derived class shows it. Refusing `final` would break correct programs.
 - **Cost.** None at run time.
-- **Tests.** `mistakes.cpp`; `Options.PrivateMemberOfAFinalClassIsRefused` is an expected failure.
+- **Tests.** `mistakes.cpp`; `Options.PrivateStaticMemberOfAFinalClassIsRefused` is an expected failure.

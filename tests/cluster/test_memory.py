@@ -96,6 +96,8 @@ def test_unrelated_kills_during_memory_alerts_do_not_fail_the_job(
     trigger_path.unlink()
     trigger_path.mkdir()
     cluster.start_node().assert_exit_code(exit_code)
+    error = cluster.read_result().get("error", "")
+    assert (error.startswith("task_crashed") and "out of memory" in error) == (exit_code == 1), error
 
 
 def test_pauses_at_the_memory_limit_do_not_fail_the_job(cluster, trigger_path):

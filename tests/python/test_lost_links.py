@@ -9,6 +9,7 @@ import numpy
 import pytest
 
 import lifeline
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 
 class Site:
@@ -125,6 +126,32 @@ def test_search_that_needs_a_link_between_objects_is_refused(search):
 )
 def test_search_that_only_holds_such_objects_is_exact(search, result):
     assert lifeline.run(search, workers=2).result == result
+
+
+class LateView(lifeline.Search):
+    """A chain of slow tasks. The last one writes to a view, and reads its array."""
+
+    def make_root(self):
+        grid = numpy.zeros(3, int)
+        return grid, grid[1:], 100
+
+    def execute(self, task, context):
+        grid, interior, remaining_count = task
+        time.sleep(0.01)
+        if remaining_count:
+            return context.spawn((grid, interior, remaining_count - 1))
+        (interior if HAS_TRIGGER else grid)[0] = 1
+        context.add(int(grid.sum()))
+
+
+@mark_known_issue("only the first tasks are compared", is_deterministic=True)
+def test_link_that_only_a_late_task_needs_is_refused():
+    try:
+        result = lifeline.run(LateView(), workers=1).result
+    except lifeline.InputError as error:
+        assert "depends on the identity of an object in a task" in str(error)
+    else:
+        assert_promise(result == 1, "the view has lost its array", result == 0)
 
 
 class RowPairs(lifeline.Search):
