@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Members without the job directory](storage-writers.md)
 - [One job, one history: the order of runs](run-ranks.md)
 - [May a run without the job directory publish its answer?](unconfirmed-results.md)
+- [Faults of joins and job files that were left open](open-operator-issues.md)
 - [Output commit](output-commit.md)
 - [Model checking of output commit](output-commit-model.md)
 - [The files of the client log](client-log-files.md)
