@@ -19,6 +19,15 @@ A long task that has already called `add` shares its operand with the completed 
 task, which was not built. A copy does not suffice, because an operand has no inverse with which to remove the published part, and a slow `combine`
 would then delay every task. A search with its own `Bag` or a solution file allows no inspection at all.
 
+Neither does a worker process. There the hidden updates are those since the worker's last publication, normally of at most 50 ms of tasks. These options were reasoned, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| A thread in the worker inspects the bag | It would run the user's serializers beside code that is not thread-safe. A Python task changes in place, and a native call may hold the interpreter's lock. |
+| Kill the worker after some seconds, and repeat its tasks in smaller batches | Without any fault, that repeats tasks and `make_worker`, ends solvers, and can roll the node back. |
+| Publish after each batch that has called `add` | The earlier tasks of the long task's own batch stay hidden. |
+| For threads: a second operand for the running task, which the next task's first `add` combines | A container would be allocated and merged for each task. |
+
 ## Cost
 
 A store and a comparison for each `add`. They were not measured.

@@ -120,20 +120,21 @@ class Lookups(lifeline.Search):
             context.spawn(2 * task + 1)
 
 
-@pytest.fixture(name="memory_limit_mib")
+@pytest.fixture(name="memory_limit")
 def limit_resident_memory():
     """Nodes inherit and respect RLIMIT_RSS, which the kernel does not enforce."""
     limits = resource.getrlimit(resource.RLIMIT_RSS)
     resource.setrlimit(resource.RLIMIT_RSS, (MEMORY_LIMIT_MIB << 20, limits[1]))
-    yield MEMORY_LIMIT_MIB
+    yield
     resource.setrlimit(resource.RLIMIT_RSS, limits)
 
 
-def test_spare_worker_processes_stay_within_the_memory_limit(tmp_path, memory_limit_mib):
-    """A control group would kill them."""
+@pytest.mark.usefixtures("memory_limit")
+def test_spare_worker_processes_stay_within_the_memory_limit(tmp_path):
+    """A second solver would take a third of the limit."""
     assert lifeline.run(Lookups(), nodes=3, workers=1, compare_with_caller=False).result == 1023
     process_counts = collections.Counter(path.name.split("-")[1] for path in tmp_path.glob("solver-*"))
-    assert max(process_counts.values()) * SOLVER_SIZE_MIB <= memory_limit_mib
+    assert max(process_counts.values()) == 1
 
 
 class LookupsWithKills(lifeline.Search):
@@ -178,6 +179,8 @@ class ObeysLeave(lifeline.Search):
             get_control_path("polling").touch()
             if context.is_leaving():
                 raise RuntimeError("the solver was interrupted")
+            if context.should_split():  # The other task may wait behind this one.
+                return context.spawn(task)
         context.add(1)
 
 
