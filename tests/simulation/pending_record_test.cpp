@@ -107,6 +107,14 @@ TEST_P(PendingRecords, R109AnnouncedValueSurvivesTheCrashOfItsProposer) {
 }
 
 TEST_P(PendingRecords, ReadFollowsTheSupersededProposalOfItsNode) {
+  // The better value is announced along the tree, but cannot reach the home before the read.
+  block_packets(
+      [source = proposers.back()->get_endpoint()](const Packet& packet) {
+        return packet.source == source && (packet.get_type() == MessageType::relay_bundle ||
+                                           packet.get_type() == MessageType::object_request ||
+                                           packet.get_type() == MessageType::channel_data);
+      },
+      200ms, true);
   propose_value(proposers.back(), 9);
   propose_value(proposers.front(), 7);
   get_cluster().run_for(50ms);
