@@ -41,7 +41,7 @@ void ModelWorker::poll_restore() {
   while (const std::optional<LoadEvent> event =
              has_snapshot ? store_->take_load_event() : LoadEvent{.kind = LoadEvent::Kind::end}) {
     if (event->kind == LoadEvent::Kind::piece) {
-      loading_state_ = decode<JobState>(event->bytes);
+      loading_state_ = decode<JobState>(event->bytes.get_view());
     } else if (event->kind == LoadEvent::Kind::records) {
       replay_records(event->records);
     } else if (event->kind == LoadEvent::Kind::end) {
