@@ -7,6 +7,7 @@ lifeline_add_layer(keys
     key_service.cpp
     key_streams.cpp
     key_table.cpp
+    memory_pause.cpp
     partition_server.cpp
     record_queue.cpp
     table_memory.cpp

@@ -1,13 +1,16 @@
 #include "keys/key_service.hpp"
 
+#include "keys/memory_pause.hpp"
 #include "topology/copy_order.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-/// All senders together can exceed any window, as with one hot key. A node then drops further batches.
-constexpr std::size_t max_open_bytes = std::size_t{64} << 20U;
+/// All senders together can exceed any window, as with one hot key. Beyond this size, a node drops batches.
+std::size_t get_max_open_bytes(const ProcessInfo& process) {
+  return std::clamp<std::uint64_t>(process.memory_limit_bytes / 32, 4U << 20U, 64U << 20U);
+}
 
 /// The workers have this many chunks in advance, which covers the commit of the next release. The other
 /// pending tasks stay in their partitions, where they need no memory beyond their keys.
@@ -51,6 +54,8 @@ KeyService::KeyService(MemberContext& context, Messenger& messenger, Replication
 void KeyService::on_view() {
   const View& view = context_.get_view();
   sender_.on_view();
+  max_open_bytes_ = get_max_open_bytes(view.find_member(context_.get_self())->process);
+  memory_paused_partitions_ = find_memory_paused_partitions(view);
   priority_copy_nodes_ = find_priority_copy_nodes(view);
   urgent_copy_nodes_ = find_urgent_copy_nodes(view);
   yields_to_handover_ &= !urgent_copy_nodes_.empty();
@@ -83,7 +88,7 @@ void KeyService::receive_batches(NodeId sender, KeyData data) {
   for (const auto& [id, server] : servers_) {
     open_bytes += server.get_open_bytes();
   }
-  if (open_bytes >= max_open_bytes) {
+  if (open_bytes >= max_open_bytes_) {
     context_.trace_branch("key_batch_dropped");
     return;  // The sender's next probe finds the gap.
   }
@@ -125,6 +130,11 @@ void KeyService::poll_servers() {
   const Time now = context_.get_time();
   bool has_inserted = false;
   for (auto& [id, server] : servers_) {
+    if (memory_paused_partitions_.contains(id)) {
+      context_.trace_branch("keys_await_memory");
+      server.poll(false);
+      continue;
+    }
     has_inserted |= server.poll(now >= insertion_time_ || server.get_open_bytes() >= min_ungrouped_bytes);
     if (server.has_queued_blocks() && now < insertion_time_) {
       context_.wake_at(insertion_time_);

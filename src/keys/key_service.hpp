@@ -58,6 +58,8 @@ class KeyService final : public SpawnTracker {
   std::set<NodeId> priority_copy_nodes_;
   std::set<NodeId> urgent_copy_nodes_;  ///< They include `priority_copy_nodes_`.
   bool yields_to_handover_ = false;  ///< From the first sign of saturated links until the urgent copies end.
+  std::set<ShardId> memory_paused_partitions_;
+  std::size_t max_open_bytes_ = 0;
   ShardId last_released_partition_ = ShardId::none;
 };
 

@@ -143,7 +143,9 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   if (now - progress_time_ >= stall_timeout) {
     sender.on_stall(route);
   }
+  permit_request_time_ = is_new_term ? now : permit_request_time_;
   bool has_repeated_batch = false;
+  bool has_withheld_batch = false;
   for (Batch& batch : batches_) {
     if (has_repeated_batch && batch.is_ordered) {
       // Without a session, only a new execution orders these reads after the repeated ones.
@@ -164,7 +166,12 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     }
     const bool has_outdated_query = is_new_version && !batch.unconfirmed_backups.empty();
     const bool is_lost = batch.preceding_id < answered_probe_id_;
-    if (is_new || (!batch.results && (is_new_term || has_outdated_query || is_lost))) {
+    if (is_new || (!batch.results && (batch.is_withheld || is_new_term || has_outdated_query || is_lost))) {
+      has_withheld_batch = has_withheld_batch || !poll_permit(now, batch, route, settings, sender);
+      batch.is_withheld = has_withheld_batch;
+      if (batch.is_withheld) {
+        continue;
+      }
       has_repeated_batch |= !is_new;
       batch.request.lowest_outstanding = get_lowest_outstanding();
       if (batch.needs_session) {
@@ -188,6 +195,26 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
                                 .phase_index = settings.phase_index});
   }
   return std::min(probe_time_, now + retry_interval);
+}
+
+/// Returns whether `batch` may be sent now. The home forgets a request for a permit after a lease.
+bool RequestStream::poll_permit(Time now, const Batch& batch, const Route& route,
+                                const StreamSettings& settings, RequestSender& sender) {
+  const std::size_t size = batch.request.operations.size();
+  if (!settings.is_client || !batch.needs_session || size < min_bulk_transfer_size ||
+      std::exchange(has_permit_, false)) {
+    return true;
+  }
+  if (permit_request_id_ == 0 || now >= permit_request_time_) {
+    permit_request_id_ = permit_request_id_ == 0 ? ++last_request_id_ : permit_request_id_;
+    permit_request_time_ = now + (settings.lease / 4);
+    sender.send_request(route, {.kind = Kind::probe,
+                                .shard_index = shard_index_,
+                                .request_id = permit_request_id_,
+                                .sequence = size,
+                                .phase_index = settings.phase_index});
+  }
+  return false;
 }
 
 /// A repeated request never queries, so all confirmations of a request id belong to one version.
@@ -215,6 +242,11 @@ void RequestStream::on_confirmation(NodeId backup, std::uint64_t request_id, con
 void RequestStream::on_reply(ObjectReply reply, const StreamSettings& settings,
                              const ResultHandler& on_result) {
   if (reply.request_id == 0) {
+    return;
+  }
+  if (reply.request_id == permit_request_id_) {
+    permit_request_id_ = 0;
+    has_permit_ = true;
     return;
   }
   if (reply.is_probe) {

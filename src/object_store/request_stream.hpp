@@ -36,6 +36,14 @@ struct StreamSettings {
   Duration tolerated_stall{};  ///< Postpones the probes and RequestSender::on_stall(), if that is longer.
 };
 
+/// R143: a client's batch of this size needs a permit, and a reply of this size counts toward a limit.
+inline constexpr std::size_t min_bulk_transfer_size = std::size_t{1} << 20U;
+
+/// A probe with a `sequence` asks for the permit to send that many bytes. Returns 0 for any other request.
+inline std::uint64_t get_announced_size(const ObjectRequest& request) {
+  return request.kind == ObjectRequest::Kind::probe ? request.sequence : 0;
+}
+
 /// The calls of one sender to one shard. It batches them, and pipelines the batches. Calls complete in order.
 ///
 /// A timeout sends only a probe. A batch is sent again to a new primary, or if the reply to a later probe
@@ -108,7 +116,8 @@ class RequestStream {
     std::uint64_t preceding_id = 0;  ///< Probes with higher ids were sent after its latest transmission.
     std::vector<Entry> entries;
     bool needs_session = false;
-    bool is_ordered = false;  ///< Its results are void if an earlier call was refused or is repeated.
+    bool is_withheld = false;  ///< It is due, but it or an earlier one has no permit.
+    bool is_ordered = false;   ///< Its results are void if an earlier call was refused or is repeated.
     std::optional<SharedBytes> results;
     std::optional<SharedBytes> unconfirmed_results;
     std::vector<NodeId> unconfirmed_backups;
@@ -116,6 +125,8 @@ class RequestStream {
 
   void form_batch(const StreamSettings& settings);
   void send_batch(Batch& batch, bool queries_backups, const Route& route, RequestSender& sender);
+  bool poll_permit(Time now, const Batch& batch, const Route& route, const StreamSettings& settings,
+                   RequestSender& sender);
   void complete_batches(const ResultHandler& on_result);
   void requeue_refused_calls(Time now, Duration retry_interval);
   bool number_batch(Batch& batch);
@@ -137,6 +148,9 @@ class RequestStream {
   std::uint64_t opening_request_id_ = 0;
   std::uint64_t opening_preceding_id_ = 0;  ///< Like Batch::preceding_id.
   std::uint64_t answered_probe_id_ = 0;
+  std::uint64_t permit_request_id_ = 0;
+  Time permit_request_time_{};  ///< Of the next repetition.
+  bool has_permit_ = false;
   std::uint64_t last_sequence_ = 0;
   Term term_ = 0;
   Epoch version_ = 0;

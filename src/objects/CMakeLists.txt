@@ -4,6 +4,7 @@ lifeline_add_layer(objects
     call_router.cpp
     client_log_writer.cpp
     client_session.cpp
+    client_transfers.cpp
     constant_cache.cpp
     epoch_reclaimer.cpp
     gateway.cpp

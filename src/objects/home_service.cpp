@@ -92,15 +92,18 @@ std::uint64_t get_uncommitted_limit(const MemberContext& context) {
   return std::max(memory_bytes / limit_divisor, min_limit_bytes);
 }
 
+std::uint64_t get_large_queue_limit(const MemberContext& context) {
+  return std::min<std::uint64_t>(get_uncommitted_limit(context) * queued_bytes_per_uncommitted_byte,
+                                 max_request_byte_count);
+}
+
 /// Returns the size of the queue from which `request` is dropped. R140: `held_byte_count` displaces nothing.
 std::uint64_t get_queue_limit(const MemberContext& context, const ObjectRequest& request,
                               std::uint64_t held_byte_count) {
   if (request.operations.size() < min_large_request_bytes) {
     return max_request_byte_count;
   }
-  return std::min<std::uint64_t>(
-      (get_uncommitted_limit(context) * queued_bytes_per_uncommitted_byte) + held_byte_count,
-      max_request_byte_count);
+  return std::min<std::uint64_t>(get_large_queue_limit(context) + held_byte_count, max_request_byte_count);
 }
 
 std::uint64_t count_uncommitted_bytes(const Primary& primary) {
@@ -129,10 +132,19 @@ void HomeService::on_view() {
   const View& view = context_.get_view();
   are_clients_held_ = view.has_unloaded_shard() || view.is_vacating || view.is_private_run;
   log_writer_.on_view(table_);
+  transfers_.on_view();
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }
 
+void HomeService::on_connection_lost(const Address& client) {
+  reply_gate_.discard_replies(client);
+  transfers_.remove_client(client);
+}
+
 void HomeService::on_request(Requester requester, ObjectRequest request) {
+  if (requester.needs_durable_replies() && transfers_.on_request(requester.address, request)) {
+    return;
+  }
   const bool is_permitted = !requester.is_monitor || !is_command(request);
   const std::optional<RequestProperties> properties = inspect_request(request);
   if (!is_permitted || !properties ||
@@ -211,7 +223,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   } else if (request.shard_index < table_.routes.size() &&
              table_.routes[request.shard_index].primary == context_.get_self()) {
     Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
-    if (primary == nullptr || primary->is_congested() || tried_shard_indices_.contains(request.shard_index)) {
+    if (primary == nullptr || primary->is_congested() || tried_shard_indices_.contains(request.shard_index) ||
+        (requester.needs_durable_replies() && awaits_replies(*primary, queued))) {
       return false;
     }
     const bool is_update = request.kind == ObjectRequest::Kind::in_session;
@@ -245,6 +258,22 @@ bool HomeService::try_request(const QueuedRequest& queued) {
         {.id = requester.node, .epoch = requester.epoch, .address = requester.address});
   }
   return true;
+}
+
+// R143: a probe must not overtake a batch, but a renewal keeps the session of a waiting client.
+bool HomeService::awaits_replies(Primary& primary, const QueuedRequest& queued) {
+  const ObjectRequest& request = queued.request;
+  if (delayed_stream_hashes_.contains(queued.stream_hash)) {
+    return request.kind != ObjectRequest::Kind::acknowledgement || request.lowest_outstanding != 0;
+  }
+  const bool is_delayed =
+      request.kind == ObjectRequest::Kind::in_session &&
+      transfers_.must_delay_batch(queued.requester.address, request.shard_index, get_object_machine(primary),
+                                  get_uncommitted_limit(context_) * queued_bytes_per_uncommitted_byte);
+  if (is_delayed) {
+    delayed_stream_hashes_.insert(queued.stream_hash);
+  }
+  return is_delayed;
 }
 
 // R83: whether an allocation fails depends on the process, so the primary decides that for all replicas.
@@ -311,18 +340,23 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
 void HomeService::execute_client_request(Primary& primary, const Address& client,
                                          const ObjectRequest& request) {
   const View& view = context_.get_view();
-  primary.call_after_commit(
-      [this, client, shard = primary.get_config().id,
-       execution = submit_request(primary, request, get_client_owner(view.run_id), Urgency::immediate)] {
-        if (execution->record) {
-          log_writer_.queue_record(*execution->record);
-        }
-        if (execution->reply) {
-          reply_gate_.add_reply(client, *execution->reply,
-                                {.log_ticket = log_writer_.get_last_ticket(shard),
-                                 .required_snapshot = execution->required_snapshot});
-        }
-      });
+  ObjectMachine::Result<Execution> result =
+      submit_request(primary, request, get_client_owner(view.run_id), Urgency::immediate);
+  if (request.kind == ObjectRequest::Kind::in_session) {
+    transfers_.add_execution(client, request.shard_index, get_object_machine(primary), result);
+  }
+  primary.call_after_commit([this, client, shard = primary.get_config().id, shard_index = request.shard_index,
+                             execution = std::move(result)] {
+    transfers_.count_reply(shard_index, execution);
+    if (execution->record) {
+      log_writer_.queue_record(*execution->record);
+    }
+    if (execution->reply) {
+      reply_gate_.add_reply(client, *execution->reply,
+                            {.log_ticket = log_writer_.get_last_ticket(shard),
+                             .required_snapshot = execution->required_snapshot});
+    }
+  });
 }
 
 ObjectMachine::Result<Execution> HomeService::submit_request(Primary& primary, const ObjectRequest& request,
@@ -351,6 +385,7 @@ std::optional<std::string> HomeService::poll() {
   log_writer_.poll();
   reply_gate_.poll();
   tried_shard_indices_.clear();
+  delayed_stream_hashes_.clear();
   held_byte_count_ = 0;
   held_stream_hashes_.clear();
   // Thousands of requests can wait for shards that are congested or not yet serving, and each poll passes all
@@ -373,6 +408,8 @@ std::optional<std::string> HomeService::poll() {
     request_byte_count_ -= get_size(queued.request);
     return true;
   });
+  // The last permit may exceed this half of the queue, and the queue accepts one request beyond its limit.
+  transfers_.grant_permits(request_byte_count_, get_large_queue_limit(context_) / 2);
   expire_sessions();
   erase_abandoned_marks();
   std::optional<std::string> failure;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "object_store/object_machine.hpp"
+#include "objects/client_transfers.hpp"
 #include "objects/reply_gate.hpp"
 #include "objects/update_pacer.hpp"
 #include "replication/poll_budget.hpp"
@@ -40,7 +41,8 @@ class HomeService {
         table_(table),
         hooks_(std::move(hooks)),
         log_writer_(context, log),
-        reply_gate_(context, messenger, log_writer_) {}
+        reply_gate_(context, messenger, log_writer_),
+        transfers_(context, messenger) {}
 
   void on_view();
 
@@ -55,6 +57,9 @@ class HomeService {
 
   /// Queues the request for the next poll.
   void on_request(Requester requester, ObjectRequest request);
+
+  /// A client that connects again repeats its requests.
+  void on_connection_lost(const Address& client);
 
   /// Returns the cause if a deferred update has failed.
   std::optional<std::string> poll();
@@ -105,6 +110,7 @@ class HomeService {
   bool try_request(const QueuedRequest& queued);
   /// For a client's request while clients must wait.
   Admission decide_admission(const QueuedRequest& queued);
+  bool awaits_replies(Primary& primary, const QueuedRequest& queued);
   /// Returns ObjectRequest::failed_indices, or nothing while the trial runs.
   std::optional<std::vector<std::uint32_t>> poll_trial(Primary& primary, const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
@@ -125,6 +131,7 @@ class HomeService {
   Hooks hooks_;
   ClientLogWriter log_writer_;
   ReplyGate reply_gate_;
+  ClientTransfers transfers_;
   bool are_clients_held_ = false;
   bool is_holding_proposals_ = false;
   std::vector<QueuedRequest> requests_;
@@ -137,6 +144,8 @@ class HomeService {
   std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.
   /// In this poll, their later requests wait behind one that is tried or paced.
   std::set<std::uint32_t> tried_shard_indices_;
+  /// R143: in this poll, their later requests wait behind a delayed batch.
+  std::set<std::uint64_t> delayed_stream_hashes_;
   std::uint64_t last_trial_id_ = 0;
   PollBudget budget_;
   UpdatePacer pacer_;

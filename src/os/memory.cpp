@@ -121,6 +121,14 @@ void adapt_allocator_to_mapping_limit() {
   }
 }
 
+void adapt_allocator_to_memory_limit(std::uint64_t limit_bytes) {
+  constexpr std::size_t min_size = std::size_t{1} << 20U;
+  constexpr std::size_t max_retained_size = std::size_t{32} << 20U;
+  if (const std::size_t size = limit_bytes / 128; size < max_retained_size) {
+    set_min_mapped_block_size(std::max(size, min_size));
+  }
+}
+
 void set_min_mapped_block_size(std::size_t size) {
   static std::mutex mutex;
   static std::size_t current_size = SIZE_MAX;

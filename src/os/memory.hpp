@@ -32,6 +32,10 @@ void set_min_mapped_block_size(std::size_t size);
 /// glibc ignores a further call once a thread has allocated under the limit.
 void limit_malloc_arenas(std::size_t max_count);
 
+/// Applies set_min_mapped_block_size() to a 128th of `limit_bytes`, if `malloc` could keep larger blocks.
+/// Each thread that handles a large value would otherwise retain several copies of it.
+void adapt_allocator_to_memory_limit(std::uint64_t limit_bytes);
+
 /// Under `ulimit -d` or `ulimit -v`, limits the arenas. Under one of at most 2 GiB, also maps blocks from 512
 /// KiB, since freed blocks would take much of the limit. Precedes the first thread.
 void adapt_allocator_to_mapping_limit();

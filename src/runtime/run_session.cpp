@@ -176,6 +176,9 @@ DiskClientLog::Callbacks RunSession::make_log_callbacks() {
 
 NodeOptions RunSession::make_node_options() const {
   const NodeSettings& settings = context_->get_settings();
+  const auto memory_limit_bytes =
+      std::min<std::uint64_t>(get_resident_bytes() + read_available_bytes(), unlimited_memory_bytes);
+  adapt_allocator_to_memory_limit(memory_limit_bytes);
   return {
       .process = {.nonce = nonce_,
                   .address = address_,
@@ -184,8 +187,7 @@ NodeOptions RunSession::make_node_options() const {
                   .host = get_host_name(),
                   .failure_domain = settings.failure_domain,
                   .has_shared_directory = settings.has_shared_directory(),
-                  .memory_limit_bytes = std::min<std::uint64_t>(get_resident_bytes() + read_available_bytes(),
-                                                                unlimited_memory_bytes),
+                  .memory_limit_bytes = memory_limit_bytes,
                   .heap_limit_bytes = std::min<std::uint64_t>(estimate_heap_limit(), unlimited_memory_bytes)},
       .fingerprints = context_->get_fingerprints(),
       .random_seed = generate_random_number(),

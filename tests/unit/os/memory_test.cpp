@@ -52,6 +52,21 @@ TEST(HeapDeathTest, LargeBlocksAreMappedUnderADataLimit) {
   EXPECT_EXIT(exit_with_mapping_status_under_data_limit(64), testing::ExitedWithCode(1), "");
 }
 
+[[noreturn]] void exit_with_mapping_status_under_memory_limit(std::uint64_t limit_mib) {
+  is_block_mapped(std::size_t{16} << 20U);
+  adapt_allocator_to_memory_limit(limit_mib << 20U);
+  std::_Exit(is_block_mapped(std::size_t{10} << 20U) ? 0 : 1);
+}
+
+TEST(HeapDeathTest, LargeBlocksAreMappedUnderASmallMemoryLimit) {
+  if (!is_block_mapped(std::size_t{256} << 20U)) {
+    GTEST_SKIP() << "a sanitizer has replaced malloc";
+  }
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_with_mapping_status_under_memory_limit(500), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_with_mapping_status_under_memory_limit(8000), testing::ExitedWithCode(1), "");
+}
+
 TEST_F(AvailableMemoryTest, IsThatOfTheMachineWithoutAControlGroup) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 100 * 1024);
 }
