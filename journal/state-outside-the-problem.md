@@ -19,7 +19,7 @@ singleton that the parser fills after its construction. So the linker wraps `__c
 
 A stripped executable has no list of variables. Parsing has no runtime threads beside it, so the check there hashes `.data` and `.bss` whole, less the exported variables, and follows pointers only into blocks that existed before `run_main`.
 
-Stripped shared libraries are exempt, since a parser that reads its input with SQLite changes that library's variables. An initializer that depends on an argument is missed.
+Stripped shared libraries are exempt, since a parser that reads its input with SQLite changes that library's variables. An initializer that depends on an argument is [found by a trial](bugs/parser-initializes-static-from-argument.md).
 
 It also misses a write to a `thread_local` variable of a stripped executable, and any write but that of a declared target in a fully static executable or under a sanitizer.
 

@@ -6,26 +6,16 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "instances/instance_list.hpp"
-#include "lifeline/detail/program.hpp"
+#include "program/function_statics.hpp"
 
 namespace lifeline::detail {
 
-struct ConstantTable {
-  std::string name;  ///< Mangled.
-  BytesView memory;
+struct ConstantTable : FunctionStatic {
   Bytes initial_bytes;  ///< The initializer may rely on them.
-  std::uint64_t* guard = nullptr;
   std::optional<std::uint64_t> value_hash{};
-
-  [[nodiscard]] bool is_initialized() const;
-
-  /// Returns nothing unless the variable consists of numbers and vectors. Appends its memory to `regions`,
-  /// each owner before its elements.
-  [[nodiscard]] std::optional<std::uint64_t> hash_value(std::vector<BytesView>& regions) const;
 };
 
 /// Returns the variables that are not yet initialized, and to which the first tasks of all instances give the

@@ -10,6 +10,7 @@
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
 #include "program/parser_check.hpp"
+#include "program/parser_initializers.hpp"
 #include "storage/snapshot_catalog.hpp"
 #include "storage/snapshot_files.hpp"
 #include "storage/solution_location.hpp"
@@ -165,6 +166,9 @@ void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeS
   bool needs_states = !fingerprint.empty() && fingerprint == compute_fingerprint(problem + generator_states);
   const bool is_recorded =
       needs_states || (!fingerprint.empty() && fingerprint == compute_fingerprint(problem));
+  if (has_nodes && !has_instances && !settings.is_job_check) {
+    verify_parser_initializers(program, problem);
+  }
   // Only the search can refuse an initial solution, which must precede the job.
   const bool is_required = has_initial_solution(program, values) && !has_instances;
   // The machine of a job check need not be able to run the search.

@@ -274,7 +274,9 @@ class SearchCheck {
       print_output(fmt::format(
           "different\nFAILED: {}\nCommon causes are state that tasks share outside their fields and the "
           "result, "
-          "and a `combine` that is not associative and commutative.\nTo repeat the schedule, add: --trials 1 "
+          "and a `combine` that is not associative and commutative. A floating-point sum that cancels to 0 "
+          "differs by its rounding errors, and needs --ignore-field.\nTo repeat the schedule, add: --trials "
+          "1 "
           "{}\nThe schedule, the logs and both results are in {}\n",
           *failure, options, directory_.get_path().string()));
       return false;

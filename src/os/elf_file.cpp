@@ -95,9 +95,21 @@ std::vector<BytesView> ElfFile::list_loaded_sections() const {
   return loaded_sections;
 }
 
-std::string ElfFile::get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const {
+std::string_view ElfFile::get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const {
   const BytesView name = get_tail(sections_.at(table.sh_link).sh_offset + symbol.st_name);
-  return std::string(name.substr(0, name.find('\0')));
+  return name.substr(0, name.find('\0'));
+}
+
+bool ElfFile::is_loaded_as(const dl_phdr_info& object) const {
+  const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
+  const auto has_equal_note = [&](const auto& segment) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    const BytesView memory(reinterpret_cast<const char*>(object.dlpi_addr + segment.p_vaddr),
+                           segment.p_filesz);
+    return segment.p_type != PT_NOTE || get_tail(segment.p_offset).starts_with(memory);
+  };
+  const BytesView headers(reinterpret_cast<const char*>(segments.data()), segments.size_bytes());
+  return get_tail(header_.e_phoff).starts_with(headers) && std::ranges::all_of(segments, has_equal_note);
 }
 
 bool ElfFile::has_symbol_table() const {
@@ -117,7 +129,7 @@ std::vector<std::string> ElfFile::list_imported_symbols() const {
   std::vector<std::string> names;
   visit_symbols(SHT_DYNSYM, [&](const auto& table, const auto& symbol) {
     if (symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) {
-      names.push_back(get_symbol_name(table, symbol));
+      names.emplace_back(get_symbol_name(table, symbol));
     }
   });
   return names;
@@ -152,7 +164,7 @@ std::vector<ElfFile::Variable> ElfFile::list_writable_variables(bool only_thread
     const bool is_thread_local = ELF64_ST_TYPE(symbol.st_info) == STT_TLS;
     if (((ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && !only_thread_local) || is_thread_local) &&
         symbol.st_shndx < sections_.size() && (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
-      variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size,
+      variables.push_back({std::string(get_symbol_name(table, symbol)), symbol.st_value, symbol.st_size,
                            ELF64_ST_BIND(symbol.st_info) == STB_LOCAL, is_thread_local});
     }
   });

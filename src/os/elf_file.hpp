@@ -32,10 +32,11 @@ class ElfFile {
     bool is_thread_local = false;
   };
 
+  /// It points into the file. Freed strings would leave dangling pointers for StaticVariables to follow.
   struct Function {
-    std::string name;
+    std::string_view name;
     std::uintptr_t address = 0;  ///< Relative to the load address.
-    BytesView code;              ///< Points into this file.
+    BytesView code;
   };
 
   /// Throws std::system_error.
@@ -54,6 +55,9 @@ class ElfFile {
 
   /// Returns the names of the symbols that another object must define.
   [[nodiscard]] std::vector<std::string> list_imported_symbols() const;
+
+  /// Whether the headers and notes of `object`, which include its build ID, are those of this file.
+  [[nodiscard]] bool is_loaded_as(const dl_phdr_info& object) const;
 
   /// False for a stripped file.
   [[nodiscard]] bool has_symbol_table() const;
@@ -74,7 +78,7 @@ class ElfFile {
     return has_symbol_table() ? SHT_SYMTAB : SHT_DYNSYM;
   }
 
-  [[nodiscard]] std::string get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const;
+  [[nodiscard]] std::string_view get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const;
   [[nodiscard]] BytesView get_tail(std::size_t offset) const;
 
   template <typename Record>

@@ -27,6 +27,7 @@ using namespace std::chrono_literals;
 constexpr int max_interval_count = 20;
 
 [[noreturn]] void run_child(const std::function<Bytes()>& function, int output_descriptor) noexcept {
+  ::setpgid(0, 0);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
     std::ignore = std::signal(signal_number, SIG_DFL);
@@ -105,10 +106,6 @@ std::optional<Bytes> read_result(int descriptor, pid_t pid, Duration interval) {
       return message.substr(sizeof(size));
     }
   }
-  // Another thread may reap orphans, after which the id could belong to another process.
-  if (::waitpid(pid, nullptr, WNOHANG) == 0) {
-    ::kill(pid, SIGKILL);
-  }
   return std::nullopt;
 }
 
@@ -128,7 +125,9 @@ std::optional<Bytes> call_in_forked_child(const std::function<Bytes()>& function
     }
     ::close(pipe[1]);
     if (pid > 0) {
+      ::setpgid(pid, pid);
       result = read_result(pipe[0], pid, 1s + expected_duration);
+      ::kill(-pid, SIGKILL);  // The group includes a solver that the child has started.
       TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
     }
   });

@@ -128,6 +128,19 @@ std::string& get_program_identity() {
   return *identity;
 }
 
+/// `open_library` returns nothing for a library that is omitted.
+std::vector<ProgramObject> open_objects(const auto& open_library) {
+  std::vector<ProgramObject> objects;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    if (objects.empty() || (*object.dlpi_name != '\0' && !is_ignored_library(object.dlpi_name))) {
+      if (std::optional<ElfFile> file = objects.empty() ? ElfFile(executable_link) : open_library(object)) {
+        objects.push_back({*std::move(file), object.dlpi_addr, object.dlpi_tls_data});
+      }
+    }
+  }
+  return objects;
+}
+
 }  // namespace
 
 void set_program_identity(std::string identity) {
@@ -140,14 +153,18 @@ std::string get_program_fingerprint(bool may_use_threads) {
 }
 
 std::vector<ProgramObject> open_program_objects() {
-  std::vector<ProgramObject> objects;
-  for (const dl_phdr_info& object : list_loaded_objects()) {
-    if (objects.empty() || (*object.dlpi_name != '\0' && !is_ignored_library(object.dlpi_name))) {
-      objects.push_back({ElfFile(objects.empty() ? executable_link : object.dlpi_name), object.dlpi_addr,
-                         object.dlpi_tls_data});
+  return open_objects([](const dl_phdr_info& library) { return std::optional(ElfFile(library.dlpi_name)); });
+}
+
+std::vector<ProgramObject> open_unchanged_objects(bool includes_libraries) {
+  return open_objects([includes_libraries](const dl_phdr_info& library) -> std::optional<ElfFile> {
+    try {
+      const auto file = includes_libraries ? std::optional(ElfFile(library.dlpi_name)) : std::nullopt;
+      return file && file->is_loaded_as(library) ? file : std::nullopt;
+    } catch (const std::system_error&) {
+      return std::nullopt;
     }
-  }
-  return objects;
+  });
 }
 
 std::set<std::string> list_imported_symbols() {

@@ -29,4 +29,7 @@ struct ProgramObject {
 /// Returns the executable, and then the loaded libraries that are neither the platform's nor ignored.
 std::vector<ProgramObject> open_program_objects();
 
+/// The same, but it omits a library whose file has been removed or replaced since it was loaded.
+std::vector<ProgramObject> open_unchanged_objects(bool includes_libraries);
+
 }  // namespace lifeline::detail

@@ -58,8 +58,13 @@ void call_without_reclaim_delay(const std::function<void()>& run_child) {
     next_check_time = {};
   }
   std::ignore = get_release_time();  // It notes the earlier children.
+  {
+    const std::scoped_lock lock(own_children_mutex);
+    next_check_time = never;
+  }
   run_child();
   const std::scoped_lock lock(own_children_mutex);
+  next_check_time = {};
   reaped_child_counter = get_reaped_child_counter();
 }
 

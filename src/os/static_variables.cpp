@@ -215,15 +215,9 @@ StaticVariables StaticVariables::record_thread_values() {
 }
 
 std::vector<ElfFile::Variable> StaticVariables::list_executable_variables() {
-  const StaticVariables values = list_variables(Scope::named_variables).value_or(StaticVariables());
-  const std::uintptr_t load_address = list_loaded_objects().front().dlpi_addr;
-  std::vector<ElfFile::Variable> variables;
-  for (const auto& [index, memory, hash] : values.variables_) {
-    if (const ElfFile::Variable& symbol = values.symbols_[index];
-        !symbol.is_thread_local && get_address(memory.data()) == load_address + symbol.address) {
-      variables.push_back(symbol);
-    }
-  }
+  std::vector<ElfFile::Variable> variables =
+      list_variables(Scope::executable_variables).value_or(StaticVariables()).symbols_;
+  std::erase_if(variables, [](const ElfFile::Variable& variable) { return variable.is_thread_local; });
   return variables;
 }
 
@@ -260,10 +254,11 @@ std::optional<StaticVariables> StaticVariables::list_variables(Scope scope) {
   if (has_sanitizer()) {
     return values;
   }
-  const std::vector<ProgramObject> objects = open_program_objects();
+  const std::vector<ProgramObject> objects = open_unchanged_objects(scope != Scope::executable_variables);
   const ElfFile& executable = objects.front().file;
   values.has_names_ = executable.has_symbol_table();
-  if ((!values.has_names_ && scope == Scope::named_variables) || executable.list_imported_symbols().empty()) {
+  if ((!values.has_names_ && !accepts_sections && scope != Scope::thread_locals) ||
+      executable.list_imported_symbols().empty()) {
     return std::nullopt;
   }
   if (!values.has_names_ && scope == Scope::thread_locals) {

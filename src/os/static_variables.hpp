@@ -68,7 +68,12 @@ class StaticVariables {
     std::uint64_t hash = 0;
   };
   class BlockCollector;
-  enum class Scope : std::uint8_t { thread_locals, named_variables, variables_or_sections };
+  enum class Scope : std::uint8_t {
+    thread_locals,
+    executable_variables,
+    named_variables,
+    variables_or_sections
+  };
 
   /// Lists the variables without their values.
   static std::optional<StaticVariables> list_variables(Scope scope);

@@ -4,6 +4,7 @@ lifeline_add_layer(program
     background_accumulator.cpp
     construction_check.cpp
     derived_data.cpp
+    function_statics.cpp
     generator_states.cpp
     input_file.cpp
     json.cpp
@@ -12,6 +13,7 @@ lifeline_add_layer(program
     mapped_files.cpp
     merge_duration.cpp
     parser_check.cpp
+    parser_initializers.cpp
     repeating_program.cpp
     result_encoding.cpp
     round_root.cpp

@@ -59,6 +59,9 @@ class WriteCheck {
   void begin_initializer(const void* guard) {
     compare_values();
     initialized_names_.emplace_back(get_base_name(values_->find_symbol_name(guard)));
+    if (!initialized_names_.back().empty()) {
+      guards_.push_back(guard);
+    }
   }
 
   void end_initializer() {
@@ -74,6 +77,8 @@ class WriteCheck {
     compare_values();
     return changed_variable_;
   }
+
+  [[nodiscard]] const std::vector<const void*>& get_guards() const { return guards_; }
 
  private:
   [[nodiscard]] bool is_active() const {
@@ -98,6 +103,7 @@ class WriteCheck {
   /// The base names of the variables whose initializers are running. The name is empty for a variable of the
   /// runtime or of a stripped executable, and all writes are then exempt.
   std::vector<std::string> initialized_names_;
+  std::vector<const void*> guards_;  ///< Of all named variables whose initializers have begun.
   std::optional<std::string> changed_variable_;
 };
 
@@ -108,6 +114,8 @@ void call_current_check(const auto& function) {
     current_check = check;
   }
 }
+
+thread_local std::vector<const void*> latest_guards;
 
 /// Sets `values` to those before the call, and returns a variable that `function` has changed.
 std::optional<std::string> call_with_write_check(const std::function<void()>& function,
@@ -121,7 +129,9 @@ std::optional<std::string> call_with_write_check(const std::function<void()>& fu
   }
   WriteCheck check(*values, ignores_thread_locals);
   function();
-  return check.finish_check();
+  std::optional<std::string> variable = check.finish_check();
+  latest_guards = check.get_guards();
+  return variable;
 }
 
 /// Never destroyed, since `main` may call `run_main` from an exit handler.
@@ -155,6 +165,10 @@ Bytes parse_with_static_check(const Program& program, const std::function<Bytes(
         "select it in `make_search`");
   }
   return problem;
+}
+
+std::vector<const void*> take_parser_guards() {
+  return std::exchange(latest_guards, {});
 }
 
 std::optional<std::string> find_static_write(const std::function<void()>& function,

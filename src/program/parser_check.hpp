@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "lifeline/detail/program.hpp"
 
@@ -13,6 +14,9 @@ namespace lifeline::detail {
 /// Returns the result of `parse`, which runs the parsers of `program`. Throws InputError if they have changed
 /// a static variable or the rounding mode.
 Bytes parse_with_static_check(const Program& program, const std::function<Bytes()>& parse);
+
+/// Returns the guards of the program's variables that the latest of those calls has initialized.
+std::vector<const void*> take_parser_guards();
 
 /// Calls `function`, and describes a static variable that it has changed. This works in a stripped executable
 /// too, but no other thread of the runtime may be running.

@@ -100,12 +100,16 @@ void call_with_set_up_check(const std::function<bool()>& set_up, const std::func
     }
   }
   // Each node runs such an initializer itself, and the tasks may reach it only through a pointer.
-  if (std::ranges::any_of(changed_indices,
-                          [](std::size_t index) { return variables[index].may_guard_initializer(); })) {
+  const auto has_set_guard = [&](std::size_t index) {
+    return variables[index].may_guard_initializer() &&
+           old_values[index].find_first_not_of('\0') == Bytes::npos;
+  };
+  if (std::ranges::any_of(changed_indices, has_set_guard)) {
     return;
   }
   for (const std::size_t index : changed_indices) {
-    if (does_round_depend_on(variables[index], old_values[index], encode_root)) {
+    if (!variables[index].task_use.is_address_taken &&
+        does_round_depend_on(variables[index], old_values[index], encode_root)) {
       throw InputError(fmt::format(
           "the static variable `{}` has changed in set-up code, and the next round reads it. Set-up code "
           "runs "
@@ -113,7 +117,7 @@ void call_with_set_up_check(const std::function<bool()>& set_up, const std::func
           "Round&)`",
           boost::core::demangle(variables[index].name.c_str())));
     }
-    is_harmless[index] = true;
+    is_harmless[index] = !variables[index].task_use.is_address_taken;
   }
 }
 

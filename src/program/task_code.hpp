@@ -13,4 +13,7 @@ std::vector<VariableUse> find_task_uses(std::vector<ElfFile::Variable>& variable
 /// The same for `make_root` and `make_root_bag`.
 std::vector<VariableUse> find_root_uses(std::vector<ElfFile::Variable>& variables);
 
+/// The same for tasks, `make_root` and `make_search` together.
+std::vector<VariableUse> find_search_uses(std::vector<ElfFile::Variable>& variables);
+
 }  // namespace lifeline::detail

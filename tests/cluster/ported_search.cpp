@@ -9,6 +9,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -46,6 +47,20 @@ long get_first_weight(long weight = 0) {
   return first_weight;
 }
 
+long get_mapped_weight(long weight = 0) {
+  static const std::map<int, long> weights{{0, weight}};
+  return weights.at(0);
+}
+
+/// Returns 1, with the help of constants that differ between processes or have padding.
+long get_unit() {
+  static const std::time_t start_time = std::time(nullptr);
+  static const int descriptor = ::open("/dev/null", O_RDONLY | O_CLOEXEC);
+  static const int salt = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+  static const std::vector<std::pair<char, long>> table(100, {'a', 1});
+  return start_time > 0 && descriptor >= 0 && salt >= 0 ? table.back().second : 0;
+}
+
 long map_first_digit(const std::string& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   void* const memory = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
@@ -56,8 +71,8 @@ long map_first_digit(const std::string& path) {
 }
 
 long sum_static_weights() {
-  return get_first_weight() + global_weight + (global_flag ? 1 : 0) + global_weights.back() +
-         std::ssize(appended_weights) + std::ssize(get_singleton());
+  return get_first_weight() + get_mapped_weight() + global_weight + (global_flag ? 1 : 0) +
+         global_weights.back() + std::ssize(appended_weights) + std::ssize(get_singleton());
 }
 
 /// Stands for a solver that catches the signals to end early. Returns 1 unless it has been interrupted.
@@ -103,6 +118,9 @@ struct LeafSum {
   [[nodiscard]] Task make_root() const { return height; }
 
   void execute(Task task, lifeline::Context<LeafSum>& context) const {
+    if (task == 0 && library == "constants") {
+      return context.add(get_unit() + get_first_weight());
+    }
     if (task == 0) {
       const bool has_solver = library == "restoring" || library == "resetting" || library == "raising";
       return context.add(has_solver ? run_solver(library)
@@ -165,6 +183,10 @@ struct Problem {
       [[maybe_unused]] static const long initialized_weight = global_weight = 1;
     } else if (storage == "argument") {
       get_first_weight(1);
+    } else if (storage == "map_argument") {
+      get_mapped_weight(1);
+    } else if (storage == "constants") {
+      weight = get_unit() + get_first_weight();
     } else if (storage == "seed") {
       std::srand(7);  // NOLINT(cert-msc*)
     } else if (storage == "rounding") {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import platform
 import shutil
 import signal
 import subprocess
@@ -56,6 +57,17 @@ def test_parser_that_writes_inside_a_static_initializer_is_refused(cluster):
     path = write_file(cluster, "storage", "initializer")
     process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", path)
     assert_refusal(process, 2, "global_weight` has changed in a parser")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
+def test_parser_that_initializes_a_static_variable_from_an_argument_is_refused(cluster):
+    process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", write_file(cluster, "storage", "argument"))
+    assert_refusal(process, 2, "first_weight` has changed in a parser")
+
+
+def test_parser_and_tasks_may_share_constants_that_no_argument_selects(cluster):
+    path = write_file(cluster, "storage", "constants")
+    assert_output(cluster.run_process(PROGRAM, *RUN, 4, "--storage", path, "--library", "constants"), "16\n")
 
 
 @pytest.mark.parametrize("has_worker_processes", [False, True])

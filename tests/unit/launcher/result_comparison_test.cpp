@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_issue.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -14,6 +16,11 @@ std::string compare_results(const std::string& expected, const std::string& actu
 TEST(ResultComparisonTest, AcceptsRoundingAndOtherWitnesses) {
   EXPECT_EQ(compare_results("[0.1, 2]", "[0.10000000000000002, 2]"), "equal");
   EXPECT_EQ(compare_results(R"([{"witness":[1,2]}])", R"([{"witness":[3,4,5]}])"), "equal");
+}
+
+TEST(ResultComparisonTest, AcceptsTheRoundingErrorsOfASumThatCancels) {
+  expect_known_issue(compare_results("1.5e-12", "1.8e-12") != "equal",
+                     "the result does not show the size of the terms of a sum");
 }
 
 TEST(ResultComparisonTest, AcceptsAnyValueThatReachesATarget) {

@@ -27,9 +27,9 @@ def test_node_whose_main_reads_another_value_is_refused(cluster, monkeypatch):
     assert_promise(result in (None, 16), "the joiner has computed with its own weight", result == 32)
 
 
-@mark_known_issue("a function's static variable may depend on an argument", is_deterministic=True)
-def test_parser_that_initializes_a_static_variable_from_an_argument_is_refused(cluster):
-    (cluster.directory / "storage").write_text("argument" if HAS_TRIGGER else "field")
+@mark_known_issue("only numbers and vectors are compared", is_deterministic=True)
+def test_parser_that_initializes_a_static_map_from_an_argument_is_refused(cluster):
+    (cluster.directory / "storage").write_text("map_argument" if HAS_TRIGGER else "field")
     process = cluster.run_process("ported-search", "run", "--workers", 1, 4, "--storage", "storage")
     if "has changed in a parser" not in process.read_stderr():
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")

@@ -1,0 +1,37 @@
+// The static variables of functions that have an initializer. A forked child can clear the guard of one, and
+// see which value the tasks then give it (journal/state-outside-the-problem.md).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/program.hpp"
+#include "os/code_references.hpp"
+
+namespace lifeline::detail {
+
+struct FunctionStatic {
+  std::string name;  ///< Mangled.
+  BytesView memory;
+  std::uint64_t* guard = nullptr;
+
+  [[nodiscard]] bool is_initialized() const;
+
+  /// Returns nothing unless the variable consists of numbers and vectors. Appends its memory to `regions`,
+  /// each owner before its elements.
+  [[nodiscard]] std::optional<std::uint64_t> hash_value(std::vector<BytesView>& regions) const;
+};
+
+using UseFinder = std::vector<VariableUse> (*)(std::vector<ElfFile::Variable>& variables);
+
+/// Returns those of the executable whose guards `is_selected` accepts and `find_uses` finds used.
+std::vector<FunctionStatic> list_function_statics(
+    const std::function<bool(const std::uint64_t*)>& is_selected, UseFinder find_uses);
+
+/// For a forked child, which a long task or `make_search` ends. Runs the tasks of the first phase until all
+/// `variables` are initialized, or for 100 ms. Returns whether the search has finished or failed before that.
+bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables);
+
+}  // namespace lifeline::detail
