@@ -10,7 +10,13 @@ notices, the first leaver reached 95% of its own after 6.6 s, and ended the run 
 **Fix.** That leaver exits alone if the members with later notices keep the quorum and every shard (R93). The clients' updates are in their [journals](../client-journals.md) in any case.
 
 **Not fixed.** The delay itself. Each running copy may have one piece in flight, so a limit in time would need one scheduler for all copies of a node, and would change the order of R52.
-`KnownDelays.QueuedCopiesDelayNoFinalSnapshot` is an expected failure.
+`KnownDelays.QueuedCopiesDelayNoFinalSnapshot` is an expected failure. Two changes were built and not kept, since neither reaches its limit of 1 s:
+
+| Change | Final snapshot in three simulated seeds |
+|---|---|
+| None | 2.29 to 2.36 s |
+| A view drops the pieces in `FlowControl` for a node that is no learner any more | 1.78 to 1.83 s. The other pieces are already in the network. |
+| In addition, a late link has 64 KiB in transit instead of 256 KiB | 1.56 to 2.93 s |
 
 **Cost.** That leaver exits 1 instead of 75, and its successors write its shards again.
 
