@@ -46,4 +46,6 @@ That was wrong: the new pickle of a constant can have another count of chunks, s
 The old hash of a `get_or_insert` includes the value, whose pickle has changed too. Before any constant, its number still finds the record. After one it runs again, which returns the stored entry.
 That would be wrong if 0.4.0 had destroyed the table afterwards, so the shard looks for that record and then fails the job.
 
-By reading, one gap remains: an `add` after a constant is repeated if its addend has another encoding than in 0.4.0. Numbers, arrays and dicts of them have not.
+An `add` whose addend has another encoding matches no hash either. The first version repeated it: a dict with a member of a float enum as its key counted twice.
+Now a shard counts the unmatched records with an empty result for each id prefix, and fails the job if one could be that of an `add` to an existing object. Adopting that record could drop a new `add`, since a prefix has only 16 bits.
+For the same reason, each chunk of an old Python constant fails a new `add` with a probability of 1 in 65,536.

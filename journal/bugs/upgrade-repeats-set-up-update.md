@@ -13,4 +13,4 @@ With 18,000, 20,000 or 100,000 instances, it failed with `nondeterministic_set_u
 
 **Test.** `test_constant_with_another_count_of_chunks_repeats_no_update` and `RepeatedSetUp.FindsTheStepsOfASnapshotThatNumbersAllCallsInOneSequence`.
 
-**Still open.** A `get_or_insert` whose value has another pickle, after a constant and before a `destroy` of its table, fails the job. It deletes nothing.
+**Still open.** A `get_or_insert` whose value has another pickle, after a constant and before a `destroy` of its table, fails the job. So does an `add` whose addend has another encoding. Neither deletes anything.

@@ -26,6 +26,14 @@ ObjectAddress make_index_address(std::uint64_t step_hash, std::uint64_t rank) {
   return make_address(encode(step_hash, rank), get_marker_address().id_high);
 }
 
+/// A record with an empty result, as an `add` has, differs from others only by the prefix of its object's id.
+/// The object at the returned address has as its type the count of the unmatched records equal to `record`.
+std::optional<ObjectAddress> find_count_address(BytesView record) {
+  return Decoder(record).read<OperationResult>().bytes.empty()
+             ? std::optional(make_address(record, get_marker_address().id_high + 1))
+             : std::nullopt;
+}
+
 /// Returns the hash of a call that destroys the object of `key`, or its table, if that has strings as keys.
 std::uint64_t hash_destruction(const ObjectKey& key) {
   if (key.group == 0) {
@@ -61,9 +69,14 @@ void ObjectStore::index_earlier_steps() {
     record_count -= find_object(make_step_key(collector_step_base + number)) ? 1 : 0;
     if (const std::optional<StoredObject> record = find_object(make_step_key(number))) {
       --record_count;
+      const Bytes state(record->state);
       put_object(
           {.address = make_index_address(record->type, ++ranks_by_hash[record->type]), .group = set_up_group},
-          record->type, Bytes(record->state));
+          record->type, state);
+      if (const std::optional<ObjectAddress> address = find_count_address(state)) {
+        const ObjectKey count_key{.address = *address, .group = set_up_group};
+        put_object(count_key, find_object(count_key).value_or(StoredObject{}).type + 1, state);
+      }
     }
   }
   put_object(marker_key, static_cast<TypeId>(IndexState::complete), encode(OperationResult{CallStatus::ok}));
@@ -93,6 +106,10 @@ CallStatus ObjectStore::adopt_earlier_step(const Operation& operation) {
     put_object({.address = make_index_address(step_hash, 0), .group = set_up_group},
                count_matched_steps(step_hash) + 1, state);
     put_object(key, hash_repeated_step(operation), state);
+    if (const std::optional<ObjectAddress> address = find_count_address(state)) {
+      const ObjectKey count_key{.address = *address, .group = set_up_group};
+      put_object(count_key, find_object(count_key).value().type - 1, state);
+    }
     return CallStatus::ok;
   }
   if (get_step_sequence(operation) != 0) {
@@ -101,6 +118,14 @@ CallStatus ObjectStore::adopt_earlier_step(const Operation& operation) {
   // The call is new, or its argument has another encoding. Its number tells unless a constant has preceded
   // it.
   if (step->call_number != step->sequence_number) {
+    // An unmatched record that could be that of this `add` means that its addend has another encoding.
+    const std::optional<StoredObject> object = find_object(operation.key);
+    if (operation.opcode == Opcode::combine && object && object->type == operation.type) {
+      const ObjectAddress address = find_count_address(make_step_record(operation, {CallStatus::ok})).value();
+      if (find_object({.address = address, .group = set_up_group}).value_or(StoredObject{}).type > 0) {
+        return CallStatus::nondeterministic_set_up;
+      }
+    }
     // An insertion may repeat, unless the earlier release has destroyed its table afterwards.
     return find_unmatched_step(hash_destruction(operation.key)) ? CallStatus::nondeterministic_set_up
                                                                 : CallStatus::ok;

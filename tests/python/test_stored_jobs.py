@@ -81,6 +81,14 @@ def test_insertion_between_a_constant_and_the_destruction_of_its_table_is_found(
     assert_exact_resumption(process)
 
 
+@mark_known_issue("the record of the `add` has a shifted number and another hash", is_deterministic=True)
+def test_add_of_an_enum_key_after_a_constant_is_found(tmp_path):
+    """A repeated `add`, which gives a wrong result, is not excused."""
+    process = run_project(upgrade_project("enum-addend" if HAS_TRIGGER else "set-up", tmp_path))
+    assert_promise(process.returncode == 0, process.stderr, "nondeterministic_set_up" in process.stderr)
+    assert_exact_resumption(process)
+
+
 def test_objects_of_saved_tasks_keep_their_identity_with_a_filled_cached_property(tmp_path):
     assert_exact_resumption(run_project(upgrade_project("cached", tmp_path)))
 
