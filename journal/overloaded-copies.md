@@ -13,12 +13,21 @@ Each row adds to the one above. The host's load average was 20 to 130, and each 
 | Probes and hedged reads wait for four mean reply times, as they already did above 64 members | 1 of 28 | 0 | A node sent 2,500 object requests instead of 10,600. |
 | The exit at 85%, and 8 MiB of priority copies at once | 26 of 56 | 2 | The pool began on three nodes by chance. They needed over 30 s for copies of 150 KB. |
 | A caller has batches at few shards of such a node (R62) | 4 of 56 | 0 | The table grew to 800 MB instead of 520 MB. |
-| The throttle's rate falls with time; the learners of small shards spread; the exit at 85% only under load | 0 of 56 | 0 | |
+| The throttle's rate falls with time; the learners of small shards spread; the exit at 85% only under load | 0, 12, 0 and 0 of 56 | 1 of 4 runs | Over 100 shards stayed at two replicas after each early exit, while the table grew. |
+| Requests also yield to the copies of a shard that lacks a replica | 0 of 56, three times | 0 | Three runs cannot exclude a restart as rare as in the row above. |
 
 **Wrong guess: the copies lack priority.** The home did throttle its requests. But a throttled shard is a stalled one, and each caller then probed its three replicas, so the throttle freed no CPU time.
 Its fixed rate of 0.4 MB/s was also as much as such a node can do. It now falls to a sixteenth within 8 s, so the short handovers of fast nodes are unchanged.
 
 **The exit.** A fixed 85% would give up a replica a second earlier on every job. The margin is now 64 round trips, between 5% and 15% of the notice.
+
+**Groups of shards.** Splits keep the replica set, so three leavers can hold a tenth of the table alone. A table that grows beyond what they can send within a notice still loses a shard.
+
+## The senders of priority copies
+
+In `HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard`, four leavers had seven shards of 8 MB without a staying replica. Three copies had started with the first leaver's notice, 0.7 s before the others were decided,
+and kept their senders. So the first leaver sent nothing, and the other three needed three rounds. A plan with a new leaver may now restart a copy on a less busy replica, if its sender has as much again to copy.
+The last shard is then safe after 9.0 s (**simulated**), and was lost before. Restarting only the copies of the previous view changed nothing, since these were three views old.
 
 ## One founder and 80 joiners
 

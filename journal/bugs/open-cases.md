@@ -21,7 +21,6 @@ Only the tests without a race or a time bound are strict. The others also pass w
 
 | Trigger and symptom | Cause | Test |
 |---|---|---|
-| Churn while tasks fill a table on nodes with little CPU time. Leavers miss their notice, which counts as a crash. | Each leaver waits for copies of 1 to 2.5 MB, which share 0.04 CPUs with the table's requests ([details](table-load-starves-leavers.md)). | `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` (heavy) |
 | A short closure in which one node is stopped for 93% of the time, and the others for 60%. It takes twice as long as without that node. | Not traced. With CPU quotas instead of stops, the node's share is [reduced](slow-node-keeps-its-keys.md). | `test_further_slow_node_does_not_slow_a_closure` (heavy) |
 
 ## What the tests do not show

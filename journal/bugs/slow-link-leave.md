@@ -5,4 +5,4 @@
 - **Cause.** The first copies missed the notice, so the run lost a shard. Nothing else held the updates since the snapshot.
 - **Fix and cost.** [Client journals](../client-journals.md), which `lifeline restart` replays.
 - **Open.** The shard is still lost, and the job waits for that command. An automatic replay was withdrawn, and [a deferred one](../deferred-journal-replay.md) rejected.
-- **Test.** `test_leavers_on_slow_links_lose_no_update`. `HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard` is an expected failure.
+- **Test.** `test_leavers_on_slow_links_lose_no_update`. `HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard` covers a handover under writes.

@@ -17,12 +17,12 @@
 
 **Tests.** `PoolPlacement.R59MovesForBalanceDelayNoLeaver` and `PoolShares.CoordinatorOfALargeJobHoldsNextToNoReplicaOfAPool`.
 
-**Still open.** On 300 machines, 1 of 373 leavers was killed. `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` remains an expected failure: 3 of 56 leavers were late. The tester's case with 0.04 CPUs for each node
-still had 24 late leavers of 56 and a restart, at a load average of 130. Only one of 42 delayed leavers had three staying replicas for all its shards; the others waited for copies of 1 to 2.5 MB.
+**Further causes**, which left 24 of 56 leavers late on the nodes with 0.04 CPUs:
 
-| Further change, one run each at a load average of 215 | Late leavers of 56 | Restarts |
-|---|---|---|
-| The probes for the exit at 95% of the notice start at 80% instead of 90% | 27 | 1 |
-| Also, requests yield to a leaver's third copies | 18 | 2, and the coordinator was evicted |
+5. In a job of up to 64 members, callers probed all replicas of a shard after 125 ms, however slow the replies usually were. Those probes took most of the CPU time.
+6. The exit at 95% of the notice took longer than the remaining half second.
+7. The throttle's rate was all that such a node can do, and no request yielded to the copy of a shard's third replica.
 
-The host's load makes these inconclusive, so neither was adopted.
+[Each change and its gain](../overloaded-copies.md). No leaver was late in three runs with all of them.
+
+**Tests.** `TableReads.SteadilySlowRepliesCauseNoProbesOrHedgesInASmallJob`, and the heavy `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time`.

@@ -91,10 +91,13 @@ void Replication::admit_copies() {
 
 // R53: keys yield to the copies of shards with one staying replica by a rule of their own, in KeyService.
 void Replication::update_throttles() {
-  const std::size_t min_staying_count = std::min<std::size_t>(2, context_.get_settings().replica_count);
+  const std::size_t replica_count = context_.get_settings().replica_count;
+  const std::size_t min_staying_count = std::min<std::size_t>(2, replica_count);
   const bool sends_urgent_copy =
       std::ranges::any_of(std::views::values(hosted_shards_), [&](const HostedShard& shard) {
-        return shard.staying_replica_count < min_staying_count && shard.primary.is_copying();
+        return (shard.staying_replica_count < min_staying_count ||
+                shard.primary.get_config().replicas.size() < replica_count) &&
+               shard.primary.is_copying();
       });
   for (HostedShard& shard : std::views::values(hosted_shards_)) {
     const ShardKind kind = shard.primary.get_config().kind;

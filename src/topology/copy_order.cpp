@@ -4,10 +4,10 @@
 // shard.
 //
 // R53: Requests, key flights and splits yield to priority copies. Object requests also yield at the sender of
-// any copy of a shard with fewer than two staying replicas, where they get an eighth of the copied bytes. On
-// saturated links, keys also yield at both ends of every copy of a leaver's shard with one staying replica.
-// Views overtake the pieces of large copies, and then go directly to all of up to 32 members. Without it, the
-// job's own traffic makes a priority copy miss the notice.
+// any copy of a shard that lacks a replica or has fewer than two staying ones, where they get an eighth of
+// the copied bytes. On saturated links, keys also yield at both ends of every copy of a leaver's shard with
+// one staying replica. Views overtake the pieces of large copies, and then go directly to all of up to 32
+// members. Without it, the job's own traffic makes a priority copy miss the notice.
 //
 // R59: A shard completes one move before it starts the next. While it has a learner or a leaving replica, it
 // keeps a staying owner and a staying primary, and sheds no replica, except a small shard's learner that has
@@ -43,7 +43,7 @@ Epoch get_start_epoch(const ShardConfig& shard) {
 /// Admits copies in order of their level: the number of staying replicas and learners that precede them.
 class CopyScheduler {
  public:
-  explicit CopyScheduler(Epoch epoch) : epoch_(epoch) {}
+  CopyScheduler(Epoch epoch, bool has_new_leaver) : epoch_(epoch), has_new_leaver_(has_new_leaver) {}
 
   /// Precedes all admissions, for each shard without a staying replica.
   void add_demand(const ShardConfig& shard) {
@@ -56,12 +56,15 @@ class CopyScheduler {
   void admit_priority_copy(ShardConfig& shard, bool may_change_primary) {
     const bool is_pinned =
         !may_change_primary || (shard.kind == ShardKind::tasks && shard.owner != NodeId::none);
-    const bool is_running = get_start_epoch(shard) < epoch_;
-    // A new copy prefers the sender that the other priority copies need least.
+    // A restart costs nothing if the sender has as much again to copy, and another replica would be idle.
+    const bool keeps_sender =
+        get_start_epoch(shard) < epoch_ &&
+        (!has_new_leaver_ || links_[shard.get_primary()].uncopied_priority_bytes < 2 * shard.memory_bytes);
+    // Any other copy prefers the sender that the other priority copies need least.
     const auto sender = std::ranges::min_element(
         shard.replicas.begin(), is_pinned ? shard.replicas.begin() + 1 : shard.replicas.end(), {},
         [&](NodeId id) {
-          return std::tuple(is_busy(id, shard), !is_running || id != shard.get_primary(),
+          return std::tuple(is_busy(id, shard), !keeps_sender || id != shard.get_primary(),
                             links_[id].priority_copy_bytes, links_[id].uncopied_priority_bytes);
         });
     if (is_busy(*sender, shard)) {
@@ -129,6 +132,7 @@ class CopyScheduler {
   }
 
   Epoch epoch_;
+  bool has_new_leaver_;
   std::map<NodeId, Link> links_;
 };
 
@@ -178,7 +182,7 @@ std::string describe_duties(const View& view, NodeId leaver) {
   return text;
 }
 
-void order_copies(View& view, std::size_t replica_count, bool may_change_primaries) {
+void order_copies(View& view, std::size_t replica_count, bool may_change_primaries, bool has_new_leaver) {
   struct CopiedShard {
     ShardConfig* shard;
     std::size_t staying_count;
@@ -193,7 +197,7 @@ void order_copies(View& view, std::size_t replica_count, bool may_change_primari
   // Running copies come first, so that they keep their senders.
   std::ranges::stable_sort(shards, {},
                            [](const CopiedShard& entry) { return get_start_epoch(*entry.shard); });
-  CopyScheduler scheduler(view.epoch);
+  CopyScheduler scheduler(view.epoch, has_new_leaver);
   for (const CopiedShard& entry : shards) {
     if (entry.staying_count == 0) {
       scheduler.add_demand(*entry.shard);

@@ -12,8 +12,10 @@ namespace lifeline::detail {
 ///
 /// A *priority copy* is the first copy of a large shard without a staying replica. A node sends few at a
 /// time, and they cancel the other large copies of both of their ends. If `may_change_primaries`, any idle
-/// replica becomes the primary to send one.
-void order_copies(View& view, std::size_t replica_count, bool may_change_primaries);
+/// replica becomes the primary to send one. The notices of one reclaim span several views, so if
+/// `has_new_leaver`, a running copy can get a less busy sender too.
+void order_copies(View& view, std::size_t replica_count, bool may_change_primaries,
+                  bool has_new_leaver = false);
 
 /// Returns the senders and receivers of the priority copies of `view`.
 std::set<NodeId> find_priority_copy_nodes(const View& view);

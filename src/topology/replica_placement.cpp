@@ -600,7 +600,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
     }
   }
   // A shard whose copies wait has kept its surplus replicas, and gets its learners from a later plan.
-  order_copies(view, replica_count, !keeps_replicas);
+  order_copies(view, replica_count, !keeps_replicas, !requests.leaves.empty());
   for (std::size_t index = 0; index < view.shards.size(); ++index) {
     list_surplus_backups_first(view.shards[index], targets[index], domains);
   }

@@ -1,7 +1,6 @@
 // The named scenarios of rules R52 and R53: leaves whose state exceeds what the links carry within a notice.
 #include <gmock/gmock.h>
 
-#include "../unit/known_issue.hpp"
 #include "object_store/messages.hpp"
 #include "scenario.hpp"
 
@@ -126,16 +125,7 @@ TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
   start_large_run();
   const ProcessList leavers = reclaim_half();
   write_during_notice();
-  const RunStatus status = finish_run();
-  if (status == RunStatus::finished) {
-    expect_leaves(leavers);
-  }
-  const bool has_late_leaver = std::ranges::any_of(leavers, [](const Process* leaver) {
-    const std::optional<NodeExit>& exit = leaver->get_history().exit;
-    return !exit || exit->reason != ExitReason::left;
-  });
-  excuse_known_symptom(status == RunStatus::finished, status == RunStatus::lost && has_late_leaver,
-                       "the first copies miss the notice");
+  expect_complete_handover(leavers);
 }
 
 // The founder holds 16 MiB in shards of about 512 KiB, which is 4.2 s of its link's time.

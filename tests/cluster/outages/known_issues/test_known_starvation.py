@@ -60,7 +60,6 @@ def test_replicas_of_a_table_that_tasks_read_leave_within_their_notice(cluster):
     replace_members_by_joiners(cluster, nodes, worker_count=4 if HAS_TRIGGER else 0)
 
 
-@mark_known_issue("the copies of megabytes share little CPU time with the table's requests", False)
 def test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time(cluster):
     node_count = 32
     cpus = sorted(os.sched_getaffinity(0))[:2]
