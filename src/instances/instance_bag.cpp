@@ -236,6 +236,7 @@ class InstanceBag final : public WorkerBag {
     }
     if (std::exchange(thread_index_, piece_->header.index) != piece_->header.index || !thread_) {
       thread_.emplace();
+      lacks_root_variables_ = true;
     }
     thread_->call_function(function);
   }
@@ -286,6 +287,9 @@ class InstanceBag final : public WorkerBag {
 
   void load_piece(BytesView chunk) {
     piece_->program = instances_->acquire_program(piece_->header.index, is_shared());
+    if (std::exchange(lacks_root_variables_, false) && !chunk.empty()) {
+      piece_->program->make_bag({}, &piece_->access)->load_chunk({});
+    }
     piece_->bag = piece_->program->make_bag({}, &piece_->access);
     piece_->bag->load_chunk(chunk);
   }
@@ -373,6 +377,7 @@ class InstanceBag final : public WorkerBag {
   InstanceRange range_;
   std::optional<InstanceThread> thread_;  ///< The piece's bag may point to its variables.
   InstanceIndex thread_index_ = 0;        ///< The instance that `thread_` serves.
+  bool lacks_root_variables_ = false;  ///< `thread_` has not called `make_root`, which may set its variables.
   std::unique_ptr<Piece> piece_;
   InstanceResults delta_;  ///< Since the last take_result().
 };

@@ -9,12 +9,10 @@
 
 #include "lifeline/detail/object_access.hpp"
 #include "membership/mapped_file_info.hpp"
+#include "program/single_thread.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
-
-/// Holds the descriptor of a template process's socket.
-inline constexpr const char* template_socket_variable = "LIFELINE_TEMPLATE_SOCKET";
 
 /// Replaces the reply to a request in which user code has thrown.
 struct UserException {

@@ -156,6 +156,10 @@ class ProxyProgram final : public ProcessProgram,
     }
     const UserCodeLock lock;
     program_->construct_search();
+    if (needs_root && !program_->has_deferred_root()) {  // The template's fingerprint precedes `make_root`.
+      summary_.fingerprint = program_->get_search_fingerprint();
+      return;
+    }
     if (program_->get_search_fingerprint() != summary_.fingerprint) {
       throw InputError("`make_search` has derived different data in two processes of this node");
     }
@@ -195,7 +199,7 @@ class ProxyProgram final : public ProcessProgram,
 }  // namespace
 
 bool needs_worker_processes(const Program& program) {
-  return !program.is_thread_safe() || forces_worker_processes();
+  return !program.is_thread_safe() || has_worker_process_setting();
 }
 
 bool runs_user_code_in_node(const Program& program) {

@@ -5,6 +5,8 @@
 #include <atomic>
 
 #include "lifeline/detail/derived_data.hpp"
+#include "object_access/worker_access.hpp"
+#include "os/forked_call.hpp"
 #include "os/static_variables.hpp"
 #include "wire/runtime_section.hpp"
 
@@ -46,6 +48,20 @@ class Verification {
   std::array<bool, generator_count> is_private_{};  ///< The nodes lack the generator's state.
   bool has_private_draw_ = false;
 };
+
+/// Runs the set-up code of the first round, and its `make_root`.
+void start_first_round(const Program& program) {
+  const std::unique_ptr<WorkerService> service = make_sequential_access();
+  service->begin_phase({});
+  const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
+  if (bag->is_set_up()) {
+    bag->load_chunk({});
+    bag->process_tasks({});
+    const Phase phase{.index = 1, .input = program.finish_phase({}, bag->take_result()).output};
+    service->begin_phase(phase);
+    std::ignore = program.make_bag(phase, service.get());
+  }
+}
 
 }  // namespace
 
@@ -92,6 +108,15 @@ bool verify_construction(Program& program, BytesView problem, bool has_nodes, bo
     if (is_required) {  // Otherwise the job reports it as its failure.
       throw;
     }
+  }
+  // With rounds, the construction calls no `make_root`.
+  if (verification.has_private_generator() && !verification.has_private_draw() &&
+      program.find_instance_conflict() != nullptr) {
+    const auto has_draw = [&] {
+      start_first_round(program);
+      return encode(verification.has_private_draw());
+    };
+    return call_in_forked_child(has_draw, {}) == encode(true);
   }
   return verification.has_private_draw();
 }

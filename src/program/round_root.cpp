@@ -10,6 +10,7 @@
 #include "os/static_variables.hpp"
 #include "os/system.hpp"
 #include "program/parser_check.hpp"
+#include "program/single_thread.hpp"
 #include "program/task_scope.hpp"
 
 namespace lifeline::detail {
@@ -124,9 +125,15 @@ bool call_with_copy_check(const std::function<void()>& make_root, const std::fun
   return call_in_forked_child(repeat_call, writes.duration) == encode(true);
 }
 
-bool forces_worker_processes() {
+bool has_worker_process_setting() {
   const char* const setting = std::getenv("LIFELINE_WORKER_PROCESSES");  // NOLINT(concurrency-mt-unsafe)
   return setting != nullptr && std::string_view(setting) == "1";
+}
+
+// Only the template forks. The node calls `make_root` as with threads, and so gets their fingerprint.
+bool forces_worker_processes() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  return has_worker_process_setting() && std::getenv(template_socket_variable) != nullptr;
 }
 
 std::uint64_t get_thread_number() {

@@ -201,6 +201,46 @@ struct FinishedRounds : CountedRounds<3> {
   }
 };
 
+/// The result is the first number after `srand(7)` in `validate`, modulo 100.
+struct SeededRound : CountedRounds<0> {
+  static void validate() { std::srand(7); }  // NOLINT(cert-msc*)
+  static Round set_up(lifeline::SetupContext& /*context*/) { return {}; }
+  static Task make_root() { return std::rand() % 100; }  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+  static void execute(Task task, lifeline::Context<SeededRound>& context) { context.add(task); }
+};
+
+/// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.
+template <bool IsThreadLocal>
+struct RootWeight {
+  using Task = int;
+  using Result = long;
+
+  int weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("weight", "That of a leaf", weight);
+  }
+  static auto get_derived_data() { return std::tie(modulus); }
+
+  [[nodiscard]] Task make_root() const {
+    if constexpr (IsThreadLocal) {
+      thread_height = weight;
+    } else {
+      modulus = weight + std::stol(std::getenv("WEIGHT"));  // NOLINT(concurrency-mt-unsafe)
+    }
+    return 8;
+  }
+
+  static void execute(Task task, lifeline::Context<RootWeight>& context) {
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    std::this_thread::sleep_for(2ms);
+    context.add(IsThreadLocal ? thread_height : modulus);
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -217,6 +257,15 @@ int main(int argc, char** argv) {
   }
   if (form == "finished_rounds") {
     return lifeline::run_main<FinishedRounds>(argc, argv);
+  }
+  if (form == "seeded_round") {
+    return lifeline::run_main<SeededRound>(argc, argv);
+  }
+  if (form == "thread_weight") {
+    return lifeline::run_main<RootWeight<true>>(argc, argv);
+  }
+  if (form == "declared_weight") {
+    return lifeline::run_main<RootWeight<false>>(argc, argv);
   }
   return lifeline::run_main<WeightedRounds>(argc, argv);
 }

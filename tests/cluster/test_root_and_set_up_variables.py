@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from processes import BIN_DIRECTORY
-from test_ported_programs import assert_output
+from test_ported_programs import SEEDED_WEIGHT, assert_output, run_instances
 
 RUN = ["run", "--nodes", 3, "--workers", 2]
 needs_known_instructions = pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
@@ -84,3 +84,26 @@ def test_tasks_see_the_variables_of_their_own_round(cluster, monkeypatch, form, 
     monkeypatch.setenv("MAIN_FORM", form)
     program = strip_program(cluster, "round-state-search") if is_stripped else "round-state-search"
     assert_output(cluster.run_process(program, "run", "--workers", 4), f"{expected_sum}\n")
+
+
+def test_make_root_of_the_first_round_draws_from_the_seed_of_validate(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "seeded_round")
+    assert_output(cluster.run_process("round-state-search", *RUN), f"{SEEDED_WEIGHT}\n")
+
+
+def test_stolen_tasks_of_an_instance_see_the_thread_local_variable_of_make_root(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_weight")
+    assert run_instances(cluster, "round-state-search", RUN, "2\n3\n") == [512, 768]
+
+
+def test_forced_worker_processes_compare_the_declared_variable_of_make_root(cluster, monkeypatch):
+    cluster.program = "round-state-search"
+    monkeypatch.setenv("MAIN_FORM", "declared_weight")
+    monkeypatch.setenv("WEIGHT", "1")
+    cluster.start_node(1, worker_count=0).wait_for_event("joined")
+    monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
+    monkeypatch.setenv("WEIGHT", "2")
+    cluster.start_node().assert_exit_code(1)
+    monkeypatch.setenv("WEIGHT", "1")
+    cluster.start_node().assert_exit_code(0)
+    assert cluster.wait_for_result()["result"] == 512
