@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// All are CPU times.
+// All are times of a TrialClock.
 
 /// Of all instances before the first use of a table.
 constexpr Duration max_unused_duration = 100ms;
@@ -43,13 +43,14 @@ struct Trial {
     }
     bool has_finished = false;
     InstanceThread().call_function([&] {
+      const TrialClock clock;
       has_finished = run_first_tasks(program, candidates);
       for (std::size_t index = 0; index < tables.size(); ++index) {
         if (!is_rejected[index]) {
           is_rejected[index] = !accept_value(tables[index], value_hashes[index], has_finished);
         }
       }
-      duration += get_thread_cpu_time();
+      duration += clock.get_duration();
     });
     ++next_index;
   }

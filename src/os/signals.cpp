@@ -63,6 +63,7 @@ void block_signals() {
 
 void unblock_signals() {
   ::pthread_sigmask(SIG_SETMASK, &mask_before_fork, nullptr);
+  mask_before_fork = {};  // A stripped executable compares it with the thread_local variables of the program.
 }
 
 void restore_child_signals() {

@@ -106,7 +106,10 @@ void InstanceVerification::refuse_instances(std::string_view cause, std::string_
 }
 
 void note_file_mapping() {
-  ++file_mapping_count;
+  // In a stripped executable, a change would count as one of the program's thread_local variables.
+  if (current_verification != nullptr) {
+    ++file_mapping_count;
+  }
 }
 
 std::uint64_t count_file_accesses() {

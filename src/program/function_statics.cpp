@@ -16,9 +16,9 @@
 namespace lifeline::detail {
 namespace {
 
-// Both are CPU times.
 constexpr Duration max_search_duration = std::chrono::milliseconds(100);
-constexpr std::chrono::seconds max_call_duration{2};
+constexpr std::chrono::seconds max_cpu_duration{2};
+constexpr std::chrono::seconds max_elapsed_duration{5};
 
 constexpr std::size_t word_size = sizeof(std::uintptr_t);
 constexpr int max_vector_depth = 8;
@@ -55,25 +55,33 @@ std::optional<std::uint64_t> hash_memory(BytesView memory, const HeapBlocks& hea
   return hash_pair(hash, hash_bytes(memory.substr(offset)));
 }
 
-/// Ends the process once it has used `max_call_duration`.
-class CpuTimer {
+/// Ends the process if the timer of `type` expires.
+class FatalTimer {
  public:
-  CpuTimer() {
-    std::ignore = std::signal(SIGPROF, SIG_DFL);
-    start_timer(max_call_duration);
+  FatalTimer(decltype(ITIMER_REAL) type, int signal_number, std::chrono::seconds duration) : type_(type) {
+    std::ignore = std::signal(signal_number, SIG_DFL);
+    start_timer(duration);
   }
-  ~CpuTimer() { start_timer({}); }
-  CpuTimer(const CpuTimer&) = delete;
-  CpuTimer& operator=(const CpuTimer&) = delete;
+  ~FatalTimer() { start_timer({}); }
+  FatalTimer(const FatalTimer&) = delete;
+  FatalTimer& operator=(const FatalTimer&) = delete;
 
  private:
-  static void start_timer(std::chrono::seconds duration) {
+  void start_timer(std::chrono::seconds duration) const {
     const itimerval timer{.it_interval = {}, .it_value = {.tv_sec = duration.count(), .tv_usec = 0}};
-    ::setitimer(ITIMER_PROF, &timer, nullptr);
+    ::setitimer(type_, &timer, nullptr);
   }
+
+  decltype(ITIMER_REAL) type_;
 };
 
 }  // namespace
+
+Duration TrialClock::get_duration() const {
+  constexpr int elapsed_divisor = 5;
+  return std::max(get_thread_cpu_time() - start_cpu_time_,
+                  (get_monotonic_time() - start_time_) / elapsed_divisor);
+}
 
 bool FunctionStatic::is_initialized() const {
   // Acquire: pairs with the end of the initializer.
@@ -110,16 +118,18 @@ std::vector<FunctionStatic> list_function_statics(
 }
 
 bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables) try {
-  const CpuTimer timer;
+  const FatalTimer cpu_timer(ITIMER_PROF, SIGPROF, max_cpu_duration);
+  const FatalTimer elapsed_timer(ITIMER_REAL, SIGALRM, max_elapsed_duration);
   const std::unique_ptr<WorkerService> service = make_sequential_access();
   service->begin_phase({});
   const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
   bag->load_chunk({});
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
-  const Duration deadline = get_thread_cpu_time() + max_search_duration;
+  const TrialClock clock;
   while (!bag->is_empty() && !bag->has_finished_round()) {
-    if (std::ranges::all_of(variables, &FunctionStatic::is_initialized) || get_thread_cpu_time() > deadline) {
+    if (std::ranges::all_of(variables, &FunctionStatic::is_initialized) ||
+        clock.get_duration() > max_search_duration) {
       return false;
     }
     bag->process_tasks({.signal = &signal, .task_limit = 1, .inspection_mutex = &inspection_mutex});

@@ -9,6 +9,7 @@
 
 #include "lifeline/detail/program.hpp"
 #include "os/code_references.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 
@@ -22,6 +23,17 @@ struct FunctionStatic {
   /// Returns nothing unless the variable consists of numbers and vectors. Appends its memory to `regions`,
   /// each owner before its elements.
   [[nodiscard]] std::optional<std::uint64_t> hash_value(std::vector<BytesView>& regions) const;
+};
+
+/// Measures the calling thread's CPU time, or a fifth of the elapsed time if that is more. So a loaded
+/// machine rarely shortens a trial, and tasks that wait still end it.
+class TrialClock {
+ public:
+  [[nodiscard]] Duration get_duration() const;
+
+ private:
+  Duration start_cpu_time_ = get_thread_cpu_time();
+  Time start_time_ = get_monotonic_time();
 };
 
 using UseFinder = std::vector<VariableUse> (*)(std::vector<ElfFile::Variable>& variables);

@@ -37,7 +37,7 @@ class InstanceVerification {
   bool is_waived_ = false;
 };
 
-/// Counts a call of `mmap` with a file.
+/// Counts a call of `mmap` with a file, while the thread has an InstanceVerification.
 void note_file_mapping();
 
 /// Returns how often the calling thread has read or mapped a file.

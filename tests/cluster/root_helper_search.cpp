@@ -1,11 +1,16 @@
 // Counts 16 leaves. `make_root` and the tasks call one helper function, whose state outside the search does
 // not depend on the problem. The variable NOT_THREAD_SAFE selects `is_thread_safe = false`.
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdlib>
+#include <fstream>
 #include <lifeline/lifeline.hpp>
 #include <map>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -32,6 +37,8 @@ struct Leaves {
   bool has_solver = false;
   bool has_table = false;
   bool has_map = false;
+  bool has_mapping = false;
+  bool has_log = false;
   bool has_scratch = false;
   bool has_random_input = false;
   bool has_random_root = false;
@@ -40,6 +47,9 @@ struct Leaves {
     arguments.add_flag("--solver", "The helper calls a solver with a scratch file", has_solver);
     arguments.add_flag("--table", "The helper has a constant table", has_table);
     arguments.add_flag("--map", "The helper has a constant map", has_map);
+    arguments.add_flag("--mapping", "`make_root` maps a file into a static variable", has_mapping);
+    arguments.add_flag("--log", "Each leaf waits for 100 ms, and appends a byte to the file `leaves`",
+                       has_log);
     arguments.add_flag("--scratch", "The helper has thread_local scratch memory", has_scratch);
     arguments.add_flag("--random-input", "`validate` calls `rand`", has_random_input);
     arguments.add_flag("--random-root", "`make_root` calls `rand`", has_random_root);
@@ -71,6 +81,11 @@ struct Leaves {
   }
 
   [[nodiscard]] Task make_root() const {
+    if (has_mapping) {
+      static std::vector<const void*> mappings;
+      mappings.push_back(
+          ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, ::open("/proc/self/exe", O_RDONLY | O_CLOEXEC), 0));
+    }
     if (has_random_root) {
       std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
     }
@@ -79,6 +94,10 @@ struct Leaves {
 
   void execute(Task task, lifeline::Context<Leaves>& context) const {
     if (task == 0) {
+      if (has_log) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+        std::ofstream("leaves", std::ios::app) << '+';
+      }
       return context.add(compute_weight());
     }
     context.spawn(task - 1);

@@ -107,3 +107,14 @@ def test_forced_worker_processes_compare_the_declared_variable_of_make_root(clus
     monkeypatch.setenv("WEIGHT", "1")
     cluster.start_node().assert_exit_code(0)
     assert cluster.wait_for_result()["result"] == 512
+
+
+def test_make_root_of_a_stripped_program_may_map_a_file(cluster):
+    program = strip_program(cluster, "root-helper-search")
+    assert_output(cluster.run_process(program, *RUN, "--mapping"), "16\n")
+
+
+def test_trial_of_unused_tables_ends_among_tasks_that_wait(cluster):
+    assert run_instances(cluster, "root-helper-search", ["sequential"], "--log\n" * 2) == [16, 16]
+    trial_leaf_count = (cluster.directory / "leaves").stat().st_size - 2 * 16
+    assert trial_leaf_count < 16
