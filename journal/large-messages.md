@@ -41,6 +41,7 @@ The first two items are the starting point of the last section of [large-results
 - A 1.1 GB map as 3 × 2 gave the exact result in 41 s on a busy host, 28 s of them after the last task, with 6.8 GiB in
   the largest process.
 - A report of 2 × 10^7 numbers (170 MB of JSON) finishes 20 s after its last task. It was not profiled; one thread
-  formats it, and every node and the launcher parse the document.
+  formats it, and every node and the launcher parse the document. With the code of 0.5.0, three nodes store that report
+  1.4 s after the last task, and exit after 1.9 s (one run).
 - A joiner answers no ping before it has its first view. If a round's input takes longer than a lease to arrive, the
   joiner is evicted and joins again. This follows from the code and was not run.

@@ -20,4 +20,17 @@ What remains linear on the network thread is the hash of a stored piece or of a 
 
 ## Results
 
-The heavy tests of `test_large_data.py` end with the exact result and no eviction, in 4 to 14 s each, on a host with a load of about 75 on 32 cores (one run each).
+Each case ran once, under a load of 40 to 110 on 32 cores. The earlier outcomes are the tester's, on 4558818.
+
+| Case | Before | After |
+|---|---|---|
+| One task emits 1.1 GB; 3 nodes, lease of 1 s | 14 evictions in 75 s, no end | 14 s, no eviction |
+| 8 tasks of 75 MB; 5 nodes, lease of 0.5 s | 6 evictions in 40 s, no end | 9 s, no eviction |
+| 2 keyed tasks of 256 MiB; the same | 27 evictions in 60 s, no end | The result, no eviction |
+| 2 tasks of 1.15 GB with a snapshot every 3 s; 3 nodes | `task_too_large` | 14 s, no stall |
+| A leave at a depth of 10^7 in an in-place tree | [Up to 10.7 s](bugs/deep-in-place-leave.md) | Up to 1.4 s |
+
+Two further limits were tried and held. The five holders of a `Constant` of 500 MB left in 3.8 s while twelve joiners fetched it. A client wrote 4.5 GB to one register of a single node: early
+snapshots kept each log below 120 MB, and the last value was there after a kill.
+
+The limit on tasks is removed, not raised, since no step on the network thread copies them any more. The heavy tests of `test_large_data.py` repeat the first three cases.

@@ -16,4 +16,6 @@
 
   It is not kept: it needs up to three times the memory, and reaches the notice again at three times the depth. A fix needs chunks that share a path, which is a new
   format.
+- **With [large values by reference](../large-values-by-reference.md),** the limit has moved without more memory for cuts. At a depth of 10^7, all nodes were busy after 4.6, 1.5 and 1.3 s, and the leaves took
+  1.1, 1.4 and 0.7 s. At 3 × 10^7, that took over 30, 4.7 and 1.7 s, and the leaves 1.4, 2.8 and 10.1 s. Each is one run, under a load of 40 to 110.
 - **Test.** `test_node_with_a_deep_in_place_stack_leaves_within_its_notice`, an expected failure

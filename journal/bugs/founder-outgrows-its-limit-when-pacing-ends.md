@@ -40,8 +40,15 @@ All nodes ran on two CPUs of a host with a load of about 300.
 
 ## Cost
 
-A node at its limit executes one large request at a time for each shard. The effect on throughput was not measured. With 4 GiB, the limit is
-128 MiB of uncommitted updates.
+A node at its limit executes one large request at a time for each shard. With 4 GiB, the limit is 128 MiB of uncommitted updates.
+
+A later build ran alternately with and without both limits: 12 nodes of 4 workers stored 2,400 values of 100 KB, beginning on one node. The host's load rose from 40 to 110 meanwhile, so only a large
+effect would have shown, and none did.
+
+| Memory limit | Seconds with the limits | Without | Largest peak with them, MiB | Without |
+|---|---|---|---|---|
+| 300 MiB | 24.4, 27.1, 11.0 | 26.0, 15.9, 21.6 | 218 to 232 | 292 to 391 |
+| 4 GiB | 15.5, 13.8 | 14.0 | 631 and 682 | 563 |
 
 ## Test
 
