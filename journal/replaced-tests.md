@@ -404,6 +404,7 @@ Two models that did not write these changes checked them. Tests that only moved,
 ## Changes since dc1d2e01
 
 The verdicts are model-labelled, by a model that wrote none of these changes. It read every change of an existing test or checker, and the new tests. Changes that only follow a new type are not listed.
+The new real-process tests up to 6133e2dc also ran once without root, on two cores of a host with a load of 60 to 115. One strict expected failure passed, which [showed a bug](bugs/instances-refuse-scratch-and-constants.md).
 
 ### Looser
 
@@ -433,3 +434,7 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 | `test_directory_of_all_users_keeps_its_mode` | It asserted the warning, and now the mode of each entry. |
 | `RepeatedSetUp.FindsTheStepsOfASnapshotThatNumbersAllCallsInOneSequence` | It has three records and three sizes of the constant instead of one. |
 | The NFS scenario with `memory.high` | It lost its mark, and keeps its 45 s. |
+| `test_leavers_keep_their_notice_while_a_table_fills_on_little_cpu_time` | It lost its mark. It is heavy, so CI does not run it. The evidence is three runs of a like case without a late leaver. |
+| `HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard` | It lost its excuse, and requires the complete handover. The bug that remains on slower links has no expected failure. |
+| `PendingRecords.ReadFollowsTheSupersededProposalOfItsNode` | One seed let the better value reach its home before the read. The scenario now blocks that, so each seed reaches the case. Its assertions are unchanged. |
+| `test_spare_worker_processes_stay_within_the_memory_limit` | It allows one solver for each node instead of two. |
