@@ -56,6 +56,13 @@ def test_exception_keeps_its_type_arguments_and_traceback(tmp_path):
     assert replay.returncode != 0 and "KeyError: ('key', 3)" in replay.stderr
 
 
+def test_exception_with_a_long_text_keeps_its_type_and_arguments():
+    with pytest.raises(KeyError) as error:
+        lifeline.run(Calls(lambda _, context: raise_in_helper(lambda: KeyError("€" * 10**6))), workers=1)
+    assert error.value.args == ("€" * 10**6,)
+    assert " characters omitted] " in str(error.value.__cause__) and len(str(error.value.__cause__)) < 40_000
+
+
 @pytest.mark.parametrize(
     ("make_exception", "last_line"),
     [

@@ -37,7 +37,7 @@ def test_keys_fit_small_nodes_beside_large_ones(cluster):
 
     def has_ended():
         with contextlib.suppress(OSError, StopIteration):  # A node has exited.
-            peaks_mib.extend(node.read_peak_memory_mib() for node in cluster.nodes[3:])
+            peaks_mib.extend([node.read_peak_memory_mib() for node in cluster.nodes[3:]])
         return cluster.has_ended()
 
     wait_until(has_ended, "the result", 5 * DEFAULT_TIMEOUT_S)
