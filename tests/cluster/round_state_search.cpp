@@ -201,9 +201,12 @@ struct FinishedRounds : CountedRounds<3> {
   }
 };
 
-/// The result is the first number after `srand(7)` in `validate`, modulo 100.
+/// The result is the first number after `srand(seed)` in `validate`, modulo 100.
 struct SeededRound : CountedRounds<0> {
-  static void validate() { std::srand(7); }  // NOLINT(cert-msc*)
+  unsigned seed = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) { arguments.add("seed", "For `srand`", seed); }
+  void validate() const { std::srand(seed); }
   static Round set_up(lifeline::SetupContext& /*context*/) { return {}; }
   static Task make_root() { return std::rand() % 100; }  // NOLINT(concurrency-mt-unsafe, cert-msc*)
   static void execute(Task task, lifeline::Context<SeededRound>& context) { context.add(task); }

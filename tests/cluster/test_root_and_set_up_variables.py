@@ -83,12 +83,14 @@ def test_thread_local_variable_of_make_root_reaches_the_workers_of_a_stripped_pr
 def test_tasks_see_the_variables_of_their_own_round(cluster, monkeypatch, form, expected_sum, is_stripped):
     monkeypatch.setenv("MAIN_FORM", form)
     program = strip_program(cluster, "round-state-search") if is_stripped else "round-state-search"
-    assert_output(cluster.run_process(program, "run", "--workers", 4), f"{expected_sum}\n")
+    process = cluster.run_process(program, "run", "--workers", 4)
+    assert_output(process, f"{expected_sum}\n")
+    assert "crashed" not in process.read_stderr()
 
 
 def test_make_root_of_the_first_round_draws_from_the_seed_of_validate(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "seeded_round")
-    assert_output(cluster.run_process("round-state-search", *RUN), f"{SEEDED_WEIGHT}\n")
+    assert_output(cluster.run_process("round-state-search", *RUN, 7), f"{SEEDED_WEIGHT}\n")
 
 
 def test_stolen_tasks_of_an_instance_see_the_thread_local_variable_of_make_root(cluster, monkeypatch):
