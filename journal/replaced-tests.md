@@ -412,6 +412,7 @@ The new real-process tests up to 6133e2dc also ran once without root, on two cor
 |---|---|---|
 | `PoolShare.SaturatedMemberGivesUpMostOfItsPartitions` | Commit 6598a855 made seed 1 [an expected failure](bugs/small-partitions-hide-a-slow-node.md). | **Restored,** since the bug is fixed. The excuse had checked the result first, and kept the workload and limits. But it applied to every seed, so seeds 2 and 3 could have regressed unnoticed. |
 | Checker `idle cluster` | Its second starts anew with each join that precedes the key pool. | **Looser, kept.** The system waits 0.6 s after such a join by design, for at most 5 s in all. The checker does not enforce those 5 s. |
+| Checkers `liveness` and `unjustified outcome` | A run without a directory holder may wait, and may be lost, once it has begun to wait for one to publish its solutions (R133). | **Looser, kept.** R133 needs both, and the simulator supplies such a node. But the checkers trust the system's own trace of that wait, for the rest of the simulation, and do not require the recovery timeout before the loss. `test_solutions_are_published_only_with_the_directory` covers a holder that returns in time. |
 | `test_launcher_that_starts_after_the_end_prints_the_result` | The late launcher starts 6 s after the printed result, within a join timeout of 300 s, instead of after the first launcher's exit. | **Weaker, kept.** The earlier form needed an answer when no process was left. The new one still exceeds the 5 s of the bug, and a second test requires the exit. |
 | `test_members_that_have_left_their_directory_join_its_next_run` | Replaced by `test_unconfirmed_results.py` and a narrower expected failure | **Weaker, kept.** It required one run, which [no protocol can give](unconfirmed-results.md). The new tests require one answer, and the expected failure accepts only exit code 0 after the directory's exact result. |
 | `ShardLogTest.ReadAfterFinishOmitsTheValueOfAnAbandonedTask` | Its successors require `rolled_back_update_read`. | **Weaker, kept.** The expected failure asked for the older value. A wrong answer has become a failed job, which remains a known issue. |
