@@ -30,3 +30,16 @@ Apart from the first cell, no run restarted, killed a leaver or evicted a health
 - A job that starts on one node is the limit. That machine also stores the job and admits the joiners. It had no idle time while the others idled for over 60%, and its leave can take nearly the whole notice.
 - The two closures cannot be compared. In the first, the founder started 5 s late, so it had no keys when the joiners came. The second had 3 s of keys, and its time limit was too short to show whether it ends.
 - The three small tables took 11% to 19% longer afterwards, and the large one and the closure less. With one run on different machines, that is neither shown to be a cost of the fix nor ruled out.
+
+## Cost on one host
+
+`benchmarks/main_job.sh` ran three times each, alternately, on 32 otherwise idle cores. 40039a3d has these fixes, and those for large data and for memory.
+
+| Seconds | Release 0.4.0 | 40039a3d |
+|---|---|---|
+| Total | 60.5, 64.5, 76.2 | 59.2, 59.8, 64.5 |
+| `table_search` | 7.5, 7.6, 8.1 | 7.7, 7.8, 7.8 |
+| `many_rounds` | 3.4, 3.5, 3.8 | 3.6, 3.9, 4.0 |
+| `branch_and_bound` | 0.50, 0.52, 0.56 | 0.53, 0.58, 0.59 |
+
+The ranges overlap in each row. The medians of the last two are 13% and 12% higher.

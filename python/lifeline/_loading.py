@@ -20,6 +20,7 @@ from ._definition import Header, split_definition
 from ._description import Describer, Description
 from ._files import has_valid_checksum
 from ._format_1 import VariableCodecOfFormat1, load_search_of_format_1
+from ._instance_workers import make_instance_worker
 from ._job_definitions import node_job
 from ._libraries import LibraryState, verify_libraries
 from ._loaded_files import loaded_files
@@ -28,7 +29,7 @@ from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
 from ._repetition import ChangeRecorder
-from ._restoration import instance_switch, restore_held_objects
+from ._restoration import restore_held_objects
 from ._retained_sources import RetainedSourceLoader, sources_by_digest
 from ._searches import count_parameters
 from ._settings import apply_settings
@@ -285,7 +286,9 @@ def list_method_names(search: Any) -> tuple[str, ...]:
     return tuple(name for name in (*METHOD_NAMES, "make_worker") if hasattr(search, name))
 
 
-def collect_methods(kind: str, search: Any, repeated_methods: dict[str, str]) -> dict[str, Any]:
+def collect_methods(
+    kind: str, search: Any, repeated_methods: dict[str, str], is_instance: bool = False
+) -> dict[str, Any]:
     method_names = list_method_names(search)
     methods = {
         name: forbid_changes(search, name, method_names)
@@ -296,9 +299,14 @@ def collect_methods(kind: str, search: Any, repeated_methods: dict[str, str]) ->
     for name in methods.keys() & {*SET_UP_METHOD_NAMES, "report", "make_worker"}:
         methods[name] = task_monitor.exclude_changes(methods[name])
     make_worker = methods.pop("make_worker", None)
+    if make_worker and is_instance:
+        make_worker = functools.partial(make_instance_worker, search, make_worker)
     get_worker = cache_worker(make_worker) if make_worker else lambda: None  # It is called after the fork.
     if make_worker:
         bind_worker(methods, get_worker, kind in ("search", "rounds"))
+    if make_worker and is_instance and kind == "search":  # The root may hold what it configures.
+        precede_methods(root_methods := {"make_root": methods["make_root"]}, get_worker)
+        methods.update(root_methods)
     if repeated_methods:
         call_methods_first(methods, repeated_methods)
     initial_objects.prepare_worker = methods["prepare_worker"] = get_worker
@@ -316,7 +324,8 @@ def collect_methods(kind: str, search: Any, repeated_methods: dict[str, str]) ->
 @functools.lru_cache(MAX_RECENT_SEARCH_COUNT)
 def get_methods(search_index: int) -> dict[str, Any]:
     loaded = loaded_definition.get_searches()
-    return collect_methods(loaded.kind, loaded.searches[search_index], loaded.repeated_methods)
+    is_instance = len(loaded.searches) > 1
+    return collect_methods(loaded.kind, loaded.searches[search_index], loaded.repeated_methods, is_instance)
 
 
 def load_search(problem: bytes) -> dict[str, Any]:
@@ -330,6 +339,6 @@ def load_search(problem: bytes) -> dict[str, Any]:
     methods, search = get_methods(int(index)), loaded_definition.get_searches().searches[int(index)]
     initial_objects.prepare_worker = methods["prepare_worker"]
     task_monitor.check_search()
-    instance_switch.select_search(search)
+    restore_held_objects()
     task_monitor.select_search(search, methods["names"])
     return methods

@@ -58,23 +58,9 @@ def restore_object(value: Any) -> None:
         restore_reduction(value, *parts)
 
 
-def restore_held_objects(*other_roots: Any) -> None:
+def restore_held_objects() -> None:
     """`make_worker` must run again, since it may have made some of the changes."""
-    if changed_objects := _native.list_changed_objects([*_native.take_held_objects(), *other_roots]):
+    if changed_objects := _native.list_changed_objects(_native.take_held_objects()):
         for value in reversed(changed_objects):
             restore_object(value)
         discard_workers()
-
-
-class InstanceSwitch:
-    def __init__(self) -> None:
-        self.search: Any = None
-
-    def select_search(self, search: Any) -> None:
-        """A `make_worker` will run again on its search, and may have changed an object of other instances."""
-        previous_search, self.search = self.search, search
-        if previous_search is not search:
-            restore_held_objects(*([previous_search] if hasattr(previous_search, "make_worker") else []))
-
-
-instance_switch = InstanceSwitch()

@@ -167,10 +167,10 @@ def is_plain_data(value: Any, depth: int = MAX_ATTRIBUTE_DEPTH) -> bool:
 
 
 def select_extra_attributes(instance: Any, fields: tuple[dataclasses.Field[Any], ...]) -> dict[str, Any]:
-    """Return the public ones that are no fields. A parent or data of the search is omitted."""
+    """Return those that are no fields. A parent or data of the search is omitted."""
     kind, attributes = type(instance), list_attributes(instance)
     names = attributes.keys() - {field.name for field in fields} - get_type_traits(kind).cached_names
-    names = {name for name in names if not name.startswith("_")}  # A cached hash fits only its process.
+    names = {name for name in names if "hash" not in name.lower()}  # A cached hash fits only its process.
     selected = {
         name: attributes[name]
         for name in names

@@ -174,7 +174,7 @@ def test_items_and_witnesses_keep_their_types():
 @dataclasses.dataclass
 class Configuration:
     spins: tuple
-    energy = 0.0
+    energy = _energy = 0.0
 
     def __post_init__(self):
         self.moments, self.model = numpy.array(self.spins), object()
@@ -182,13 +182,14 @@ class Configuration:
 
 def add_configuration(energy, context):
     configuration = Configuration((1, -1))
-    configuration.energy = energy
+    configuration.energy, configuration._energy = energy, -1.0
     context.add(lifeline.Minimum((0, configuration)))
 
 
 def test_dataclass_keeps_the_attributes_that_are_no_fields():
     _, witness = lifeline.run(Calls(add_configuration, [-6.0]), workers=1).result
     assert (witness.energy, witness.moments.tolist(), hasattr(witness, "model")) == (-6.0, [1, -1], False)
+    assert witness._energy == -1.0
 
 
 @dataclasses.dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import array
 import collections
+import functools
 import json
 import math
 import os
@@ -212,8 +213,30 @@ class AppendedWeights(lifeline.Search):
             context.spawn((model, level + 1))
 
 
-def test_make_worker_gets_the_initial_search_in_each_call():
+def test_further_call_of_make_worker_accumulates_no_change():
     model, weights = Spins(0), range(1, 25)
     searches = [AppendedWeights(model, weight) for weight in weights]
     instances = lifeline.run(searches, nodes=2, workers=3).result.instances
     assert [instance.result for instance in instances] == [512 * weight for weight in weights]
+
+
+class LazyModel:
+    def __init__(self):
+        self.weights = []
+
+    @functools.cached_property
+    def solver(self):
+        self.weights.append(3)
+
+
+class LazyWeights(AppendedWeights):
+    def make_worker(self):
+        self.model.solver
+        self.weights, self.model.values = self.model.weights, self.weight
+
+
+def test_make_worker_may_fill_a_shared_model_only_once():
+    model, weights = LazyModel(), range(1, 13)
+    searches = [LazyWeights(model, weight) for weight in weights]
+    instances = lifeline.run(searches, workers=3).result.instances
+    assert [instance.result for instance in instances] == [256 * (3 + weight) for weight in weights]
