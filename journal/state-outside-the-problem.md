@@ -51,7 +51,8 @@ The node needs it for `combine`. Calling it there always would run a solver that
 | Refuse a `make_root` that writes | Not built. One that assigns the same values again is right, and common. |
 | Always copy the first state | Not built. A state may point into itself, or hold the index of a solver for its worker, as the manual allows. |
 | Call it twice, and refuse if the second call writes | Not built. That refuses a start time, and the allocation of that solver. |
-| **Copy a plain state if the first call writes, and a second call in a forked child returns an equal state** | Chosen. It refuses nothing, and the child's second append is discarded. |
+| Copy a plain state if the first call writes, and a second call returns an equal state | Replaced. A table under `std::call_once` was enough for copies, which lack reserved capacity. |
+| **Copy a plain state if the first call writes, and a second call in a forked child writes too and returns an equal state** | Chosen. It refuses nothing, and the child's second append is discarded. |
 
 A child that blocks, as on the OpenMP threads that it lacks, is killed after 2 s without CPU time, and each worker then calls `make_root` as before.
 The first version delayed the result by 1 s, from 0.3 s to 1.3 s, because the node took the child for [one of a task](child-processes.md).

@@ -118,9 +118,10 @@ bool call_with_copy_check(const std::function<void()>& make_root, const std::fun
   }
   // Another state holds something of its worker's own, such as the index of a solver.
   const Bytes first_root = encode_root();
+  // A copy lacks reserved capacity and the effects of a call on its thread, so it replaces only a call that
+  // would write again.
   const auto repeat_call = [&] {
-    const bool has_written = find_static_write(make_root, true) || writes.shared_variable;
-    return encode(has_written && encode_root() == first_root);
+    return encode(find_static_write(make_root, true).has_value() && encode_root() == first_root);
   };
   return call_in_forked_child(repeat_call, writes.duration) == encode(true);
 }

@@ -59,7 +59,7 @@ def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(clust
 
 
 @pytest.mark.parametrize("is_stripped", [False, True])
-@pytest.mark.parametrize("option", ["--append", "--slot"])
+@pytest.mark.parametrize("option", ["--append", "--slot", "--register"])
 def test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker(
     cluster, option, is_stripped
 ):

@@ -12,6 +12,9 @@
 #include <lifeline/skeletons.hpp>
 #include <map>
 #include <string>
+#include <mutex>
+#include <set>
+#include <stdexcept>
 #include <thread>
 #include <vector>
 
@@ -105,10 +108,20 @@ struct TableLengthSum {
 
   bool is_appending = false;
   bool has_slots = false;
+  bool registers_threads = false;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add_flag("--append", "`make_root` fills the table, instead of `make_search`", is_appending);
     arguments.add_flag("--slot", "`make_root` allocates a slot for its state", has_slots);
+    arguments.add_flag("--register", "`make_root` registers its thread for `apply_move`", registers_threads);
+  }
+
+  /// Returns whether the calling thread was not yet registered.
+  static bool register_thread() {
+    static std::mutex mutex;
+    static std::set<std::thread::id> thread_ids;
+    const std::scoped_lock lock(mutex);
+    return thread_ids.insert(std::this_thread::get_id()).second;
   }
 
   static std::atomic<int>& get_length() {
@@ -133,6 +146,9 @@ struct TableLengthSum {
   [[nodiscard]] State make_root() const {
     static std::atomic<int> slot_count = 0;
     get_length() += is_appending ? 1 : 0;
+    if (registers_threads) {
+      register_thread();
+    }
     return {.slot_index = has_slots ? slot_count++ : -1};
   }
 
@@ -140,7 +156,12 @@ struct TableLengthSum {
   static bool make_next_move(const State& /*state*/, int& cursor, Move& move) {
     return (move = cursor--) > 0;
   }
-  static void apply_move(State& state, const Move& /*move*/) { ++state.depth; }
+  void apply_move(State& state, const Move& /*move*/) const {
+    if (registers_threads && register_thread()) {
+      throw std::logic_error("this thread has not called `make_root`");
+    }
+    ++state.depth;
+  }
   static void undo_move(State& state, const Move& /*move*/) { --state.depth; }
 
   static void visit(const State& state, Result& result) {
