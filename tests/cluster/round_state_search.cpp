@@ -2,6 +2,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
+#include <filesystem>
 #include <iostream>
 #include <lifeline/lifeline.hpp>
 #include <map>
@@ -212,6 +213,48 @@ struct SeededRound : CountedRounds<0> {
   static void execute(Task task, lifeline::Context<SeededRound>& context) { context.add(task); }
 };
 
+/// `validate` seeds `rand` with the variable SEED, which stands for a clock, and `set_up` draws the offset.
+/// The result is the sum of the offset and the weight over 256 leaves.
+struct DrawingSetUp {
+  using Task = int;
+  using Result = long;
+
+  struct Round {
+    long offset = 0;
+  };
+
+  bool has_random_weight = false;
+  int delay_s = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add_flag("--random-weight", "`make_root` draws the weight", has_random_weight);
+    arguments.add("--delay-s", "The time that `set_up` waits before it draws", delay_s);
+  }
+
+  // NOLINTBEGIN(concurrency-mt-unsafe, cert-msc*)
+  static void validate() { std::srand(static_cast<unsigned>(std::stoul(std::getenv("SEED")))); }
+
+  [[nodiscard]] Round set_up(lifeline::SetupContext& /*context*/) const {
+    std::this_thread::sleep_for(std::chrono::seconds(delay_s));
+    return {std::rand() % 100};
+  }
+
+  [[nodiscard]] Task make_root() const {
+    copied_weight = has_random_weight ? std::rand() % 100 : 0;
+    return 8;
+  }
+  // NOLINTEND(concurrency-mt-unsafe, cert-msc*)
+
+  static void execute(Task task, lifeline::Context<DrawingSetUp>& context) {
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    std::this_thread::sleep_for(std::filesystem::exists("slow") ? 300ms : 2ms);
+    context.add(context.get_round().offset + copied_weight);
+  }
+};
+
 /// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.
 template <bool IsThreadLocal>
 struct RootWeight {
@@ -263,6 +306,9 @@ int main(int argc, char** argv) {
   }
   if (form == "seeded_round") {
     return lifeline::run_main<SeededRound>(argc, argv);
+  }
+  if (form == "drawing_set_up") {
+    return lifeline::run_main<DrawingSetUp>(argc, argv);
   }
   if (form == "thread_weight") {
     return lifeline::run_main<RootWeight<true>>(argc, argv);

@@ -11,10 +11,10 @@
 #include <iostream>
 #include <lifeline/skeletons.hpp>
 #include <map>
-#include <string>
 #include <mutex>
 #include <set>
 #include <stdexcept>
+#include <string>
 #include <thread>
 #include <vector>
 
