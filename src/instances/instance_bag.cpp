@@ -15,6 +15,7 @@
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/instance_verification.hpp"
 #include "wire/hash.hpp"
 #include "wire/invariant.hpp"
 #include "wire/user_code.hpp"
@@ -90,6 +91,7 @@ struct Piece {
   /// All that the instance has published, while this worker has run all of its tasks.
   std::optional<InstanceResult> private_total;
   Time start_time = get_monotonic_time();
+  bool has_thread = false;  ///< An InstanceThread has been started for this piece.
 };
 
 class InstanceBag final : public WorkerBag {
@@ -234,7 +236,8 @@ class InstanceBag final : public WorkerBag {
     if (!instances_->needs_instance_threads()) {
       return function();
     }
-    if (std::exchange(thread_index_, piece_->header.index) != piece_->header.index || !thread_) {
+    // Each bag of a space with moves calls `make_root`, which may append to a thread_local table.
+    if (!std::exchange(piece_->has_thread, true)) {
       thread_.emplace();
       lacks_root_variables_ = true;
     }
@@ -286,6 +289,9 @@ class InstanceBag final : public WorkerBag {
   }
 
   void load_piece(BytesView chunk) {
+    if (instances_->needs_instance_threads()) {
+      enable_thread_local_check();
+    }
     piece_->program = instances_->acquire_program(piece_->header.index, is_shared());
     if (std::exchange(lacks_root_variables_, false) && !chunk.empty()) {
       piece_->program->make_bag({}, &piece_->access)->load_chunk({});
@@ -376,7 +382,6 @@ class InstanceBag final : public WorkerBag {
   std::uint64_t token_word_count_ = 0;
   InstanceRange range_;
   std::optional<InstanceThread> thread_;  ///< The piece's bag may point to its variables.
-  InstanceIndex thread_index_ = 0;        ///< The instance that `thread_` serves.
   bool lacks_root_variables_ = false;  ///< `thread_` has not called `make_root`, which may set its variables.
   std::unique_ptr<Piece> piece_;
   InstanceResults delta_;  ///< Since the last take_result().

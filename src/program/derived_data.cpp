@@ -32,6 +32,7 @@ std::atomic<bool> has_passed_static_check = false;
 thread_local InstanceVerification* current_verification = nullptr;
 constinit thread_local ProblemRole constructed_role = ProblemRole::job;
 constinit thread_local std::uint64_t file_mapping_count = 0;
+constinit thread_local bool has_thread_local_check = false;
 
 [[noreturn]] void require_static_declaration(std::string_view cause) {
   throw InputError(fmt::format(
@@ -54,12 +55,24 @@ std::variant<StaticVariables, std::string> record_static_variables() {
   return std::move(*variables);
 }
 
+void call_with_thread_local_check(const std::function<void()>& make_search) {
+  if (!has_thread_local_check) {
+    return make_search();
+  }
+  const StaticVariables values = StaticVariables::record_thread_values();
+  make_search();
+  if (const std::optional<std::string> variable = values.find_changed_variable()) {
+    InstanceVerification::refuse_instances(fmt::format("{} has changed during `make_search`", *variable),
+                                           "lifeline::ignore_task_writes");
+  }
+}
+
 /// Calls `make_search`, and gives all user code the floating-point environment that it leaves.
 void call_and_publish_environment(const std::function<void()>& make_search, ProblemRole role) {
   adopt_floating_point_environment();
   const int rounding_mode = std::fegetround();
   constructed_role = role;
-  make_search();
+  call_with_thread_local_check(make_search);
   if (role != ProblemRole::instance) {
     publish_floating_point_environment();
   } else if (std::fegetround() != rounding_mode) {
@@ -103,6 +116,10 @@ void InstanceVerification::refuse_instances(std::string_view cause, std::string_
       "it as a job of its own. If no such variable affects the result, give the problem `static auto "
       "get_derived_data() {{ return std::tie({}); }}`",
       cause, marker));
+}
+
+void enable_thread_local_check() {
+  has_thread_local_check = true;
 }
 
 void note_file_mapping() {

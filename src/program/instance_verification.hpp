@@ -37,6 +37,10 @@ class InstanceVerification {
   bool is_waived_ = false;
 };
 
+/// From now on, a `make_search` on the calling thread throws InputError if it changes a thread_local
+/// variable. The other threads that share the search would lack that value.
+void enable_thread_local_check();
+
 /// Counts a call of `mmap` with a file, while the thread has an InstanceVerification.
 void note_file_mapping();
 

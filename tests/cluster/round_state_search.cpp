@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <iostream>
 #include <lifeline/lifeline.hpp>
+#include <lifeline/skeletons.hpp>
 #include <map>
 #include <mutex>
 #include <string>
@@ -25,6 +26,7 @@ long round_count = 0;
 long lazy_unit = 0;
 long round_index = 0;
 thread_local int thread_height = 0;
+thread_local std::vector<int> thread_weights;
 std::atomic<long> leaf_count = 0;
 std::chrono::steady_clock::time_point round_start_time;
 // NOLINTEND(*-avoid-non-const-global-variables)
@@ -287,6 +289,59 @@ struct RootWeight {
   }
 };
 
+/// Its `make_search` stores the weight in a thread_local variable, which the threads of thieves lack.
+struct ThreadLocalProblem {
+  int weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("weight", "That of a leaf", weight);
+  }
+  static auto get_derived_data() { return std::tie(); }
+
+  [[nodiscard]] RootWeight<true> make_search() const {
+    thread_height = weight;
+    return {weight};
+  }
+};
+
+/// Counts the leaves whose thread has called `make_root` exactly once.
+struct AppendedTable {
+  using State = int;
+  using Move = int;
+  using Cursor = int;
+  using Result = lifeline::Sum<>;
+
+  int height = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "That of the tree", height);
+  }
+
+  [[nodiscard]] State make_root() const {
+    thread_weights.push_back(1);
+    return height;
+  }
+
+  static Cursor make_cursor(const State& /*state*/) { return 0; }
+
+  static bool make_next_move(const State& state, Cursor& cursor, Move& move) {
+    move = cursor++;
+    return state > 0 && move < 2;
+  }
+
+  static void apply_move(State& state, const Move& /*move*/) { --state; }
+  static void undo_move(State& state, const Move& /*move*/) { ++state; }
+
+  static void visit(const State& state, Result& result) {
+    if (state == 0) {
+      std::this_thread::sleep_for(1ms);
+      result.add(thread_weights.size() == 1 ? 1 : 0);
+    }
+  }
+
+  [[nodiscard]] auto make_search() const { return lifeline::Enumeration(*this); }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -312,6 +367,12 @@ int main(int argc, char** argv) {
   }
   if (form == "thread_weight") {
     return lifeline::run_main<RootWeight<true>>(argc, argv);
+  }
+  if (form == "thread_local_problem") {
+    return lifeline::run_main<ThreadLocalProblem>(argc, argv);
+  }
+  if (form == "appended_table") {
+    return lifeline::run_main<AppendedTable>(argc, argv);
   }
   if (form == "declared_weight") {
     return lifeline::run_main<RootWeight<false>>(argc, argv);

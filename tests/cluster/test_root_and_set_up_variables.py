@@ -1,12 +1,13 @@
 """What `make_root` or set-up code writes to a static variable reaches its readers, or the job is refused."""
 
+import json
 import platform
 import subprocess
 
 import pytest
 
 from processes import BIN_DIRECTORY
-from test_ported_programs import SEEDED_WEIGHT, assert_output, run_instances
+from test_ported_programs import SEEDED_WEIGHT, assert_output, run_instances, write_file
 
 RUN = ["run", "--nodes", 3, "--workers", 2]
 needs_known_instructions = pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
@@ -96,6 +97,22 @@ def test_make_root_of_the_first_round_draws_from_the_seed_of_validate(cluster, m
 def test_stolen_tasks_of_an_instance_see_the_thread_local_variable_of_make_root(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "thread_weight")
     assert run_instances(cluster, "round-state-search", RUN, "2\n3\n") == [512, 768]
+
+
+def test_instance_with_moves_calls_make_root_once_on_each_thread(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "appended_table")
+    assert run_instances(cluster, "round-state-search", RUN, "11\n10\n") == [2048, 1024]
+
+
+def test_instance_whose_make_search_sets_a_thread_local_variable_fails(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_local_problem")
+    path = write_file(cluster, "lines", "2\n3\n")
+    process = cluster.run_process("round-state-search", *RUN, "--json", "--instances", path)
+    process.assert_exit_code(0)
+    lines = json.loads(process.read_stdout())["result"]["instances"]
+    assert [line["state"] for line in lines] == ["failed", "failed"]
+    for line in lines:
+        assert "thread_height`" in line["error"] and "has changed during `make_search`" in line["error"]
 
 
 def test_forced_worker_processes_compare_the_declared_variable_of_make_root(cluster, monkeypatch):
