@@ -22,8 +22,7 @@ It then keeps its answer under another name, and looks for a later run for the j
 Holding the last wave until a node with the directory has joined was the first design. It keeps the work of a run whose directory returns late, but misses a writer that is paused and superseded, and it has no answer to keep if the directory never returns.
 
 The solution file is published before the outcome, and could replace that of a later run. So a run with clients and without the directory waits for one for the recovery timeout, and then ends as lost and keeps no answer.
-The first version ended it at once; three fixed seeds of the simulator showed that as an avoidable loss. If its view still lists a writer that a later run has superseded, it does publish the file.
-The later run replaces that when it finishes. If it has finished already, only a rerun's check of the checksum names the file.
+The first version ended it at once; three fixed seeds of the simulator showed that as an avoidable loss. If its view still lists a writer that a later run has superseded, [a fence of its own](bugs/replaced-run-publishes-its-solutions.md) protects that run's file (R134).
 
 **What remains.** A job gets its first client in the second run. The directory's result has those updates, and the first run's members print the answer of the job without clients. The table shows why that stays.
 

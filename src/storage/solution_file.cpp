@@ -7,6 +7,7 @@
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/job_directory.hpp"
 #include "storage/link_or_copy.hpp"
 #include "storage/solution_takeover.hpp"
 
@@ -18,6 +19,9 @@ constexpr Duration publication_read_timeout = std::chrono::seconds(2);
 
 /// SolutionService spreads them over 10 s.
 constexpr unsigned max_retry_count = 40;
+
+/// A pending file is removed once by each later run, and by each copy of the job that finishes.
+constexpr unsigned max_publication_attempt_count = 8;
 
 /// A lack of space to which the job's own files contribute, so that it is not expected to end.
 class DuplicatePartError : public std::system_error {
@@ -54,6 +58,18 @@ void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
   }
 }
 
+/// Throws only SupersededError, since a run can finish while this node's job directory fails.
+void check_no_later_run(const std::filesystem::path& job_directory, std::uint32_t run_number) {
+  try {
+    if (!job_directory.empty()) {
+      JobDirectory(job_directory).check_run_is_latest(run_number);
+    }
+  } catch (const SupersededError&) {
+    throw;
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
 SolutionParts locate_parts(JobDefinition job, const std::filesystem::path& job_directory) {
   if (!job_directory.empty()) {
     job.solutions.job_directory = job_directory;
@@ -64,7 +80,9 @@ SolutionParts locate_parts(JobDefinition job, const std::filesystem::path& job_d
 }  // namespace
 
 SolutionFile::SolutionFile(JobDefinition job, const std::filesystem::path& job_directory)
-    : is_private_run_(job.private_run_count > 0), parts_(locate_parts(std::move(job), job_directory)) {}
+    : is_private_run_(job.private_run_count > 0),
+      job_directory_(job_directory),
+      parts_(locate_parts(std::move(job), job_directory)) {}
 
 SolutionDigest SolutionFile::open_file(const WrittenSolutions& written) const {
   if (written.run_number != parts_.get_run_number()) {
@@ -111,12 +129,50 @@ std::optional<SolutionDigest> SolutionFile::publish_file(const SolutionDigest& d
   if (actual && *actual != digest) {
     throw_changed_solutions(part_path, describe_solution_digest(digest), describe_solution_digest(*actual));
   }
-  const std::filesystem::path& path = parts_.get_final_path();
-  if (!has_shared_file(part_path) || !replace_with_link_or_copy(path, part_path)) {
-    throw_missing_solutions(has_shared_file(part_path) ? path.parent_path() : part_path);
+  // A run that has opened its partial file only after the publication of a later one has no mark.
+  check_no_later_run(job_directory_, parts_.get_run_number());
+  if (!is_private_run_) {  // R214.
+    parts_.fence_earlier_publications();
   }
-  sync_path(path.parent_path());
-  return actual;
+  const std::filesystem::path output_directory = parts_.get_final_path().parent_path();
+  for (unsigned attempt_count = 0; attempt_count < max_publication_attempt_count; ++attempt_count) {
+    if (try_publication(digest)) {
+      sync_path(output_directory);
+      return actual;
+    }
+  }
+  throw_missing_solutions(has_shared_file(part_path) ? output_directory : part_path);
+}
+
+/// R134: the pending file exists before the checks, so a later run is either seen, or removes that file.
+bool SolutionFile::try_publication(const SolutionDigest& digest) const {
+  const std::uint32_t run_number = parts_.get_run_number();
+  const std::filesystem::path part_path = parts_.get_part_path(run_number);
+  const std::filesystem::path& path = parts_.get_final_path();
+  const TemporaryFile pending_file(parts_.get_pending_stem(run_number), "");
+  try {
+    link_or_copy_unless_present(part_path, pending_file.get_path());
+    sync_path(path.parent_path());
+    if (!parts_.is_marked_as_replaced()) {
+      if (!has_shared_file(part_path)) {  // The mark is removed after that file.
+        return false;
+      }
+      rename_file(pending_file.get_path(), path);
+      return true;
+    }
+  } catch (const std::system_error& error) {
+    if (error.code().value() != ENOENT) {
+      throw;
+    }
+    return false;
+  }
+  if (!has_shared_file(path) || read_solution_digest(path) != digest) {
+    throw std::runtime_error(
+        fmt::format("run {} does not publish its solutions, since a later run of the job or of a copy has "
+                    "published others as {}; the job directory of that run has its result",
+                    run_number, path.string()));
+  }
+  return true;
 }
 
 void SolutionFile::remove_parts() const {
@@ -159,6 +215,8 @@ SolutionStore::Completion DiskSolutionStore::run_operation(const SolutionFile& f
   const unsigned failure_count = std::exchange(failure_count_, 0);
   try {
     return {.digest = operation(file)};
+  } catch (const SupersededError&) {
+    return {.needs_retry = true};  // This node leaves the run at its next read of the job directory.
   } catch (const std::system_error& error) {
     const int number = error.code().value();
     const bool is_full = is_space_error(error);

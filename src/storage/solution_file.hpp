@@ -22,7 +22,8 @@ class SolutionFile {
 
   SolutionDigest open_file(const WrittenSolutions& written) const;
   SolutionDigest write_blocks(const SolutionWrite& write) const;
-  /// Reads the file only if that takes about `read_timeout` at most.
+  /// Reads the file only if that takes about `read_timeout` at most. Throws SupersededError if
+  /// `job_directory` has a later run.
   std::optional<SolutionDigest> publish_file(const SolutionDigest& digest,
                                              Duration read_timeout = Duration::max()) const;
 
@@ -30,7 +31,11 @@ class SolutionFile {
   void remove_parts() const;
 
  private:
+  /// Returns false if it must be called again, since a later run may have removed the pending file.
+  [[nodiscard]] bool try_publication(const SolutionDigest& digest) const;
+
   bool is_private_run_;
+  std::filesystem::path job_directory_;
   SolutionParts parts_;
 };
 

@@ -18,6 +18,9 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t read_size = std::size_t{256} << 10U;
 
+constexpr std::string_view pending_prefix = ".pending-solutions-";
+constexpr std::string_view replaced_name = "replaced";
+
 /// What one thread reads at a time.
 constexpr std::uint64_t segment_size = std::uint64_t{4} << 20U;
 
@@ -119,6 +122,10 @@ fs::path SolutionParts::get_side_path(std::uint32_t run_number, std::string_view
          fmt::format("{}{}.{}", get_side_prefix(stem_), run_ids_.at(run_number - 1), name);
 }
 
+fs::path SolutionParts::get_pending_stem(std::uint32_t run_number) const {
+  return final_path_.parent_path() / (std::string(pending_prefix) + run_ids_.at(run_number - 1));
+}
+
 std::vector<SolutionParts::SideFile> SolutionParts::list_side_files(std::string_view prefix) const {
   std::vector<SideFile> files;
   for (const fs::path& path : list_siblings(stem_, get_side_prefix(stem_))) {
@@ -165,6 +172,36 @@ std::vector<SolutionParts::SideFile> SolutionParts::list_all_side_files(std::str
     }
   }
   return files;
+}
+
+void SolutionParts::fence_earlier_publications() const {
+  if (get_run_number() == 1) {
+    return;
+  }
+  for (const SolutionParts& location : list_locations()) {
+    // A member with --seed may lack access to the job directory.
+    if (::access(location.stem_.parent_path().c_str(), R_OK | W_OK) != 0 && errno == EACCES) {
+      continue;
+    }
+    for (const fs::path& part_path : location.list_all_parts()) {
+      for (std::uint32_t run_number = 1; run_number < get_run_number(); ++run_number) {
+        if (part_path == location.get_part_path(run_number)) {
+          create_file_exclusively(location.get_side_path(run_number, replaced_name), "");
+        }
+      }
+    }
+  }
+  for (const fs::path& path : list_siblings(final_path_, pending_prefix)) {
+    for (std::uint32_t run_number = 1; run_number < get_run_number(); ++run_number) {
+      if (path.stem() == get_pending_stem(run_number).filename()) {
+        detail::remove_files(path);
+      }
+    }
+  }
+}
+
+bool SolutionParts::is_marked_as_replaced() const {
+  return has_shared_file(get_side_path(get_run_number(), replaced_name));
 }
 
 void SolutionParts::remove_files(std::uint32_t end_run_number) const {

@@ -3,6 +3,8 @@
 //   STEM.part-ID-N                   the lines of run N; ID is unique to the run
 //   .STEM.run-ID-N.writer-END-NONCE  a process of run N may still change the bytes below offset END
 //   .STEM.run-ID-N.NAME              an intermediate file of solution_takeover.hpp
+//   .STEM.run-ID-N.replaced          a later run has begun to publish FILE, so run N must not (R134)
+//   .pending-solutions-ID-N.NONCE    beside FILE; a process of run N is about to rename it to FILE
 //   FILE.part-ID.marker              empty; identifies the output directory if STEM is not FILE
 //
 // STEM is `partial-solutions/lines` in the job directory, or else FILE (journal/solution-location.md).
@@ -47,6 +49,8 @@ class SolutionParts {
   [[nodiscard]] std::filesystem::path get_marker_path() const;
   [[nodiscard]] std::filesystem::path get_part_path(std::uint32_t run_number) const;
   [[nodiscard]] std::filesystem::path get_side_path(std::uint32_t run_number, std::string_view name) const;
+  /// Without the NONCE.
+  [[nodiscard]] std::filesystem::path get_pending_stem(std::uint32_t run_number) const;
 
   /// Returns these files, and then those with the other STEM, which earlier runs may have used.
   [[nodiscard]] std::vector<SolutionParts> list_locations() const;
@@ -66,6 +70,12 @@ class SolutionParts {
   /// Returns the hidden files of any job with this STEM whose own name starts with `prefix`. Their
   /// `run_number` is 0 unless they are of a run of this job.
   [[nodiscard]] std::vector<SideFile> list_all_side_files(std::string_view prefix) const;
+
+  /// R134: once this returns, no earlier run that has opened its partial file can replace FILE.
+  void fence_earlier_publications() const;
+
+  /// Returns whether a later run has marked this one, which it does unless the partial file is gone.
+  [[nodiscard]] bool is_marked_as_replaced() const;
 
   /// Removes the files of the owned runs below `end_run_number`. Ignores errors.
   void remove_files(std::uint32_t end_run_number) const;

@@ -1,6 +1,7 @@
 lifeline_add_program(lifeline-faulty-search NO_INSTALL SOURCES faulty_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-controlled-search NO_INSTALL SOURCES controlled_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-leaf-search NO_INSTALL SOURCES leaf_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(label-search NO_INSTALL SOURCES label_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-exact-search NO_INSTALL SOURCES exact_search.cpp DEPENDS lifeline::lifeline)
 add_library(sample_search OBJECT sample_search.cpp)
 target_link_libraries(sample_search PUBLIC lifeline::lifeline)

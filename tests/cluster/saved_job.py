@@ -25,6 +25,11 @@ def read_files(directory: Path) -> dict[Path, bytes]:
     return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+def get_mark_name(part_name: str) -> str:
+    """R134: a later run leaves this file beside a partial file that it has not taken over."""
+    return f".{part_name.replace('.part-', '.run-')}.replaced"
+
+
 class Project:
     """A directory that holds the job directory `job` and the solution file `output/leaves.jsonl`."""
 

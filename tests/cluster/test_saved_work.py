@@ -9,7 +9,15 @@ from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY, wait_until
-from saved_job import LEAF_COUNT, PROGRAM, SEARCH_ARGUMENTS, Project, make_saved_project, read_files
+from saved_job import (
+    LEAF_COUNT,
+    PROGRAM,
+    SEARCH_ARGUMENTS,
+    Project,
+    get_mark_name,
+    make_saved_project,
+    read_files,
+)
 
 SEED = int(os.environ.get("LIFELINE_DAMAGE_SEED", 1))
 
@@ -212,7 +220,7 @@ def test_copy_and_original_both_finish(cluster, copies_output, is_copy_first, is
     for job in jobs:
         job.assert_resumed()
     for job in jobs:
-        kept_names = old_names if job is copy and copies_output else set()
+        kept_names = {*old_names, *map(get_mark_name, old_names)} if job is copy and copies_output else set()
         assert {path.name for path in job.list_solution_files()} == {job.solution_path.name, *kept_names}
         job.assert_exact_answer(job.resume_job())
 

@@ -13,6 +13,7 @@ from saved_job import (
     BESIDE_FILE_OPTIONS,
     PROGRAM,
     Project,
+    get_mark_name,
     make_saved_project,
     read_files,
     resume_on_small_file_system,
@@ -346,7 +347,8 @@ def test_moved_job_keeps_a_file_name_that_is_not_utf8(cluster, has_recorded_byte
     old_parts = [] if has_recorded_bytes else project.list_parts()
     project.assert_resumed()
     project.assert_exact_answer(project.resume_job())
-    assert set(project.list_solution_files()) == {project.solution_path, *old_parts}
+    marks = [path.with_name(get_mark_name(path.name)) for path in old_parts]
+    assert set(project.list_solution_files()) == {project.solution_path, *old_parts, *marks}
 
 
 @for_both_locations

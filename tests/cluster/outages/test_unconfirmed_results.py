@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -134,3 +135,68 @@ def test_solutions_are_published_only_with_the_directory(cluster, start_client, 
     cluster.kill_processes()
     assert not project.solution_path.exists()
     project.assert_resumed()
+
+
+class LabelJob:
+    """The only solution is the value of the register `label` at the time when the gate opens."""
+
+    def __init__(self, cluster):
+        cluster.program = "label-search"
+        self.cluster = cluster
+        self.gate_path = cluster.directory / "gate"
+        self.solution_path = cluster.directory / "labels.jsonl"
+        library_path = BIN_DIRECTORY / "libfile-faults.so"
+        cluster.command_prefix = ["env", f"LD_PRELOAD={library_path}"]
+        cluster.command_prefix.append(f"FILE_FAULT_DIRECTORY={cluster.directory}")
+        options = ["--solutions", self.solution_path, "--recovery-timeout-s", 3]
+        (self.founder,) = cluster.start_busy_nodes(1, self.gate_path, *options, worker_count=1)
+
+    def stop_at_publication(self, coordinator):
+        (self.cluster.directory / f"stop-{self.solution_path.name}").touch()
+        self.gate_path.touch()
+        status_path = Path(f"/proc/{coordinator.pid}/status")
+        wait_until(lambda: "(stopped)" in status_path.read_text(), "the stop before the rename")
+        self.gate_path.unlink()
+
+    def finish_later_run(self, start_client, label):
+        node = self.cluster.start_node("--recovery-timeout-s", 3)
+        node.wait_for_event("first_task")
+        start_client().run_operation("write", "label", value=label)
+        self.gate_path.touch()
+        node.assert_exit_code(0)
+        self.assert_label(label)
+
+    def assert_label(self, label):
+        assert self.cluster.read_result()["result"] == label
+        assert self.solution_path.read_text() == f"{label}\n"
+
+
+@pytest.mark.parametrize("has_seed_member", [False, True])
+def test_paused_publication_keeps_the_solutions_of_a_later_run(cluster, start_client, has_seed_member):
+    """With such a member, the later run copies the partial file instead of taking it over."""
+    job = LabelJob(cluster)
+    start_client().run_operation("write", "label", value=2)
+    members = [start_seed_member(cluster, job.founder.get_address())] if has_seed_member else []
+    if members:
+        wait_until((cluster.job_directory / "run-1/has-seed-members").exists, "the flag")
+        cluster.wait_for_stable_members([job.founder, *members])
+    job.stop_at_publication(job.founder)
+    cluster.kill_nodes(members)
+    job.finish_later_run(start_client, 3)
+    job.founder.send_signal(signal.SIGCONT)
+    job.founder.assert_exit_code(0)
+    job.assert_label(3)
+    assert not list(cluster.directory.glob(".pending-solutions-*"))
+
+
+@pytest.mark.parametrize("label", [1, 2])
+def test_replaced_run_without_clients_keeps_the_solutions_of_a_later_run(cluster, start_client, label):
+    """Its own label is 1."""
+    job = LabelJob(cluster)
+    member = replace_all_listed_members(cluster, job.founder)
+    job.stop_at_publication(member)
+    job.finish_later_run(start_client, label)
+    member.send_signal(signal.SIGCONT)
+    member.assert_exit_code(0 if label == 1 else 1)
+    assert label == 1 or "a later run" in member.read_stderr() + member.read_stdout()
+    job.assert_label(label)

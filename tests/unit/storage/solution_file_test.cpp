@@ -8,6 +8,7 @@
 #include <map>
 
 #include "call_scheduler.hpp"
+#include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -248,7 +249,7 @@ TEST(SolutionFile, RunInTheJobDirectoryCopiesTheLinesAndLeavesTheFileBesideTheOu
                   testing::ElementsAre(testing::Property(
                       &fs::path::native, testing::StartsWith(definition.solutions.job_directory))));
       SolutionFile(definition).remove_parts();
-      EXPECT_EQ(job.list_names().size(), has_saved_lines ? 2 : 1);
+      EXPECT_EQ(job.list_names().size(), has_saved_lines ? 3 : 1);  // FILE, and the mark of R134.
       EXPECT_EQ(read_file(job.get_part_path(1)), contents);
       fs::remove_all(definition.solutions.job_directory);
     }
@@ -402,6 +403,40 @@ TEST(SolutionFile, R26LateWritersCannotChangeTheFileOfTheLastRun) {
   for (std::uint64_t seed = 0; seed < get_seed_count(); ++seed) {
     ASSERT_EQ(run_overlapping_writers({.seed = seed}), "") << "seed " << seed;
   }
+}
+
+/// Run 2 owns the file of run 1, or else copies it, as it does if run 1 had members with --seed.
+TEST(SolutionFile, R134LatePublicationCannotReplaceTheFileOfALaterRun) {
+  for (std::uint64_t seed = 0; seed < get_seed_count(); ++seed) {
+    const SavedJob job(10);
+    replace_file(job.get_part_path(1), job.get_saved_lines());
+    const auto publish_earlier_file = [&] {
+      try {
+        job.get_file(1).publish_file(compute_solution_digest(job.get_saved_lines()));
+      } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its error ends nothing.
+      }
+    };
+    const JobDefinition definition = job.make_job(2, 1 + (seed % 2));
+    Bytes expected;
+    const auto finish_later_run = [&] {
+      expected = job.finish_run(definition);
+      SolutionFile(definition).remove_parts();
+    };
+    run_interleaved({{.run = publish_earlier_file}, {.run = finish_later_run}}, {.seed = seed});
+    ASSERT_TRUE(read_file(job.get_path()) == expected) << "seed " << seed;
+    publish_earlier_file();
+    ASSERT_TRUE(read_file(job.get_path()) == expected) << "seed " << seed;
+  }
+}
+
+TEST(SolutionFile, R134RunWithoutAMarkFindsALaterRunInItsJobDirectory) {
+  const SavedJob job;
+  const TemporaryDirectory job_directory("lifeline-test-");
+  const SolutionFile file(job.make_job(2), job_directory.get_path());
+  const SolutionDigest digest = job.continue_run(file, "1\n");
+  fs::create_directory(JobDirectory(job_directory.get_path()).get_run_path(3));
+  EXPECT_THROW(file.publish_file(digest), SupersededError);
+  EXPECT_FALSE(fs::exists(job.get_path()));
 }
 
 TEST(SolutionFile, R26WithoutWriteIntentsALateWriterChangesThePublishedFile) {
