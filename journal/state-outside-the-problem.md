@@ -52,10 +52,17 @@ The node needs it for `combine`. Calling it there always would run a solver that
 | Always copy the first state | Not built. A state may point into itself, or hold the index of a solver for its worker, as the manual allows. |
 | Call it twice, and refuse if the second call writes | Not built. That refuses a start time, and the allocation of that solver. |
 | Copy a plain state if the first call writes, and a second call returns an equal state | Replaced. A table under `std::call_once` was enough for copies, which lack reserved capacity. |
-| **Copy a plain state if the first call writes, and a second call in a forked child writes too and returns an equal state** | Chosen. It refuses nothing, and the child's second append is discarded. |
+| Copy a plain state if the first call writes, and a second call in a forked child writes too and returns an equal state | Replaced. A call counter was enough for such copies, and workers lacked what `make_root` registers for its thread. States with pointers stayed wrong. |
+| Refuse if a second call changes a variable that the machine code of tasks names | Not built. It refuses a pool of solvers and a table for each thread, which were right in 0.4.0. Exempting states that differ would accept a state that counts the appended entries. |
+| Run such a program in worker processes | Not built. It would be exact, but the node selects them before any user code has run. |
+| **Each worker calls it, as in 0.4.0. If the first call has an effect on the process, later ones run between batches, and a trial refuses one that changes the outcome of tasks** | Chosen. It needs no knowledge of the state's type, and refuses only what has shown a wrong result. |
 
-A child that blocks, as on the OpenMP threads that it lacks, is killed after 2 s without CPU time, and each worker then calls `make_root` as before.
-The first version delayed the result by 1 s, from 0.3 s to 1.3 s, because the node took the child for [one of a task](child-processes.md).
+The pause makes a `make_root` right that clears and refills a table, or seeds `rand` and draws. No comparison of values shows the first, since it leaves the same bytes.
+A worker's `TaskScope` lasts for its whole chunk, so the pause counts batches instead. A blocked task does not count, since it may need the permit of a paused worker. The wait ends after 2 s, because each new worker would otherwise wait for leaves of minutes.
+
+The trial precedes the second call of a process, and runs only if a forked repetition has an effect again. Two children run the same number of tasks from the root, one of them with two further calls of `make_root`, and a third excludes an outcome that varies by itself.
+A child that blocks, as on the OpenMP threads that it lacks, is killed after 2 s without CPU time, which counts as harmless. So does a table on which only later tasks depend.
+The first forked trial delayed the result by 1 s, from 0.3 s to 1.3 s, because the node took the child for [one of a task](child-processes.md).
 
 ## Writes of set-up code
 
@@ -96,6 +103,20 @@ Only numbers and vectors are compared, since the nodes of a map and the buffer o
 | Always send the state with the problem | Not built. It changes the identity of saved jobs whose parser generates the instance, and with `srand(time(0))` no job could resume by its command. |
 | Refuse a construction that draws from that state | The first version. It refused a `validate` and a `make_root` that both drew, without an effect on the result. |
 | **Send the state only if the construction draws from it** | Chosen. A saved job without it continues as it is. The linker wraps the calls, so those of shared libraries are missed. |
+
+With rounds, a forked child first ran the start of the job to find a draw. It missed later rounds and a `set_up` that waits, so such a search now always gets the state.
+
+| Option for the draws of set-up code and `make_root` | Outcome |
+|---|---|
+| Restore the state of the problem before each call | Not built. Random restarts would draw the same number in each round. |
+| A private generator for these calls | Not built. An `srand` in `make_root` would no longer reach the tasks. |
+| **The encoded round ends with the states, which a process restores at its first call of a generator** | Chosen. One process draws as in 0.4.0. Set-up code in a process that has missed the round first repeats its `make_root` in a forked child. A round grows by about 150 bytes, and only in a program that draws there. |
+
+| Option for a seed from the clock | Outcome |
+|---|---|
+| Omit a state that varies | Not built. It would admit every joiner, but ten runs of a Monte Carlo search would silently be equal. |
+| Accept any state for equal arguments | Not built. A seed from the environment, from a file or from `main` would get the result of another. |
+| **If only the states differ, parse twice more, 1.1 s apart, and take the recorded problem if they vary** | Chosen. A joiner without the job directory has no recorded problem, and stays refused. |
 
 ## `make_search` in a stripped program
 

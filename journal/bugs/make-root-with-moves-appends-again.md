@@ -1,10 +1,11 @@
 # Each worker of a space with moves appended to the table of `make_root`
 
-Found by a model that read the code.
+Found by a model that read the code. Models that tested the fixes found the regressions, and the case with `rand`.
 
-- **Symptom.** A sum above 511 on four workers.
-- **Cause.** Each worker called `make_root` for its own state, beside running tasks.
-- **Fix.** The other workers wait for the first call. If that and a repetition both change a static variable, they get copies of its state. See [the decision](../state-outside-the-problem.md#the-root-of-a-space-with-moves).
-- **Cost.** The first call of a process scans the static variables, and the other workers start after it. One that writes is repeated in a forked child.
-- **Regression.** At first, a write of the first call was enough. A model that tested this found that a copy lacks the capacity that `make_root` has reserved (10,512 for 492,371), and that workers lacked the entries that it stores under its thread's id. Both remain if the repetition writes too.
-- **Test.** `test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker`
+- **Symptom.** A sum above 511 on four workers. With `srand` and `rand` in `make_root`, 60,091,632,577 for 61,263,907,804.
+- **Cause.** Each worker called `make_root` for its own state, beside running tasks and beside the other calls.
+- **Regression.** The first two fixes gave the workers copies of one state. A copy lacks the capacity that `make_root` has reserved (10,512 for 492,371), and workers lacked the entries that it stores under its thread's id.
+- **Fix.** The copies are removed. If the first call changes a static variable or uses `rand`, later ones run one at a time, between batches. The job fails if a forked trial shows that a further call changes the outcome of the first tasks. See [the decision](../state-outside-the-problem.md#the-root-of-a-space-with-moves).
+- **Cost.** The first call of a process scans the static variables. If it has an effect, each batch takes a lock, and each later call pauses the workers, after waiting for up to 2 s. If every call has one, the trial takes about 0.2 s once. A stripped program makes one more call, in a forked child.
+- **Open.** An append on which only late tasks depend, and a refill beside a task of over 2 s.
+- **Tests.** `test_each_worker_of_a_space_with_moves_calls_make_root_between_the_tasks_of_the_others`, `test_make_root_of_a_space_with_moves_is_refused_if_a_further_call_changes_the_result`

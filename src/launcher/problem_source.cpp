@@ -1,9 +1,12 @@
 #include "launcher/problem_source.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "instances/instance_list.hpp"
 #include "launcher/instance_parser.hpp"
+#include "lifeline/detail/round_generators.hpp"
+#include "os/forked_call.hpp"
 #include "os/system.hpp"
 #include "processes/process_program.hpp"
 #include "program/construction_check.hpp"
@@ -115,6 +118,29 @@ std::string find_recorded_fingerprint(const NodeSettings& settings) {
   }
 }
 
+/// Whether the parsers leave other states in the generators each time, as after `srand(time(nullptr))`.
+bool has_varying_seed(const Program& program, const ArgumentValues& values) {
+  const auto parse_again = [&] {
+    std::ignore = program.parse_problem(values);
+    return encode_private_generators();
+  };
+  const std::optional<Bytes> first_states = call_in_forked_child(parse_again, {});
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // time() lags the clock by up to a tick.
+  const std::optional<Bytes> second_states = call_in_forked_child(parse_again, {});
+  return first_states && second_states && first_states != second_states;
+}
+
+/// A seed that varies by itself is no input, so the job keeps that of its first command.
+std::optional<Bytes> find_problem_with_first_seed(const Program& program, const ArgumentValues& values,
+                                                  const NodeSettings& settings,
+                                                  const std::string& fingerprint) {
+  std::optional<Bytes> recorded = JobDirectory(settings.job_directory).read_problem(fingerprint);
+  return recorded && remove_generator_states(*recorded) == *settings.problem &&
+                 has_varying_seed(program, values)
+             ? recorded
+             : std::nullopt;
+}
+
 bool has_initial_solution(const Program& program, const ArgumentValues& values) {
   const std::vector<ArgumentDescription> arguments = program.describe_arguments();
   const auto option = std::ranges::find(arguments, "--initial-solution", &ArgumentDescription::name);
@@ -164,8 +190,14 @@ void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeS
   // A recorded job shows whether it needs the states. One of an earlier release continues without them.
   const std::string fingerprint = generator_states.empty() ? "" : find_recorded_fingerprint(settings);
   bool needs_states = !fingerprint.empty() && fingerprint == compute_fingerprint(problem + generator_states);
-  const bool is_recorded =
-      needs_states || (!fingerprint.empty() && fingerprint == compute_fingerprint(problem));
+  bool is_recorded = needs_states || (!fingerprint.empty() && fingerprint == compute_fingerprint(problem));
+  if (!is_recorded && !fingerprint.empty() && !has_instances) {
+    if (std::optional<Bytes> recorded =
+            find_problem_with_first_seed(program, values, settings, fingerprint)) {
+      problem = *std::move(recorded);
+      is_recorded = true;
+    }
+  }
   if (has_nodes && !has_instances && !settings.is_job_check) {
     verify_parser_initializers(program, problem);
   }

@@ -2,6 +2,7 @@ lifeline_add_layer(program
   SOURCES
     arguments.cpp
     background_accumulator.cpp
+    batch_scope.cpp
     construction_check.cpp
     derived_data.cpp
     function_statics.cpp
@@ -16,6 +17,8 @@ lifeline_add_layer(program
     parser_initializers.cpp
     repeating_program.cpp
     result_encoding.cpp
+    root_state.cpp
+    round_generators.cpp
     round_root.cpp
     sequential.cpp
     sequential_progress.cpp

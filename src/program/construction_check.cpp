@@ -5,8 +5,7 @@
 #include <atomic>
 
 #include "lifeline/detail/derived_data.hpp"
-#include "object_access/worker_access.hpp"
-#include "os/forked_call.hpp"
+#include "lifeline/detail/search_program.hpp"
 #include "os/static_variables.hpp"
 #include "wire/runtime_section.hpp"
 
@@ -49,20 +48,6 @@ class Verification {
   bool has_private_draw_ = false;
 };
 
-/// Runs the set-up code of the first round, and its `make_root`.
-void start_first_round(const Program& program) {
-  const std::unique_ptr<WorkerService> service = make_sequential_access();
-  service->begin_phase({});
-  const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
-  if (bag->is_set_up()) {
-    bag->load_chunk({});
-    bag->process_tasks({});
-    const Phase phase{.index = 1, .input = program.finish_phase({}, bag->take_result()).output};
-    service->begin_phase(phase);
-    std::ignore = program.make_bag(phase, service.get());
-  }
-}
-
 }  // namespace
 
 void note_undeclared_search(bool is_undeclared) {
@@ -70,6 +55,7 @@ void note_undeclared_search(bool is_undeclared) {
 }
 
 void note_generator_call(LibraryGenerator generator, bool is_seed) {
+  GeneratorScope::note_call();
   const auto index = static_cast<std::size_t>(generator);
   if (current_verification != nullptr) {
     current_verification->note_call(index, is_seed);
@@ -109,16 +95,11 @@ bool verify_construction(Program& program, BytesView problem, bool has_nodes, bo
       throw;
     }
   }
-  // With rounds, the construction calls no `make_root`.
-  if (verification.has_private_generator() && !verification.has_private_draw() &&
-      program.find_instance_conflict() != nullptr) {
-    const auto has_draw = [&] {
-      start_first_round(program);
-      return encode(verification.has_private_draw());
-    };
-    return call_in_forked_child(has_draw, {}) == encode(true);
-  }
-  return verification.has_private_draw();
+  // Any round may draw.
+  const char* const conflict =
+      verification.has_private_generator() ? program.find_instance_conflict() : nullptr;
+  return verification.has_private_draw() ||
+         (conflict != nullptr && std::string_view(conflict) == rounds_conflict);
 }
 
 bool is_verifying_construction() {

@@ -19,8 +19,8 @@ void mark_initial_generators();
 Bytes encode_private_generators();
 
 /// Constructs the search if `is_required`, or if one of the checks applies, and throws InputError if one
-/// fails. With `has_nodes`, it returns whether the construction has drawn from a private generator. No other
-/// thread of the runtime may be running.
+/// fails. With `has_nodes`, it returns whether the construction has drawn from a private generator, or set-up
+/// code may. No other thread of the runtime may be running.
 [[nodiscard]] bool verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required);
 
 /// Whether the calling thread is inside verify_construction().

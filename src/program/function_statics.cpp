@@ -117,7 +117,7 @@ std::vector<FunctionStatic> list_function_statics(
   return statics;
 }
 
-bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables) try {
+void run_root_bag(const Program& program, const std::function<bool(WorkerBag&)>& should_continue) {
   const FatalTimer cpu_timer(ITIMER_PROF, SIGPROF, max_cpu_duration);
   const FatalTimer elapsed_timer(ITIMER_REAL, SIGALRM, max_elapsed_duration);
   const std::unique_ptr<WorkerService> service = make_sequential_access();
@@ -126,15 +126,20 @@ bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& 
   bag->load_chunk({});
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
-  const TrialClock clock;
-  while (!bag->is_empty() && !bag->has_finished_round()) {
-    if (std::ranges::all_of(variables, &FunctionStatic::is_initialized) ||
-        clock.get_duration() > max_search_duration) {
-      return false;
-    }
+  while (should_continue(*bag)) {
     bag->process_tasks({.signal = &signal, .task_limit = 1, .inspection_mutex = &inspection_mutex});
   }
-  return true;
+}
+
+bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables) try {
+  std::optional<TrialClock> clock;
+  bool has_finished = false;
+  run_root_bag(program, [&](const WorkerBag& bag) {
+    has_finished = bag.is_empty() || bag.has_finished_round();
+    return !has_finished && !std::ranges::all_of(variables, &FunctionStatic::is_initialized) &&
+           (clock ? *clock : clock.emplace()).get_duration() <= max_search_duration;
+  });
+  return has_finished;
 } catch (...) {
   return true;
 }

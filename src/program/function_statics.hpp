@@ -42,8 +42,12 @@ using UseFinder = std::vector<VariableUse> (*)(std::vector<ElfFile::Variable>& v
 std::vector<FunctionStatic> list_function_statics(
     const std::function<bool(const std::uint64_t*)>& is_selected, UseFinder find_uses);
 
-/// For a forked child, which a long task or `make_search` ends. Runs the tasks of the first phase until all
-/// `variables` are initialized, or for 100 ms. Returns whether the search has finished or failed before that.
+/// For a forked child, which a long task or `make_search` ends. Runs the tasks of the first phase, one for
+/// each time that `should_continue` returns true.
+void run_root_bag(const Program& program, const std::function<bool(WorkerBag&)>& should_continue);
+
+/// The same until all `variables` are initialized, or for 100 ms. Returns whether the search has finished or
+/// failed before that.
 bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables);
 
 }  // namespace lifeline::detail

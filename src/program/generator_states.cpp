@@ -4,10 +4,14 @@
 #include <array>
 #include <cstdlib>
 #include <cstring>
+#include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "lifeline/detail/codec.hpp"
+#include "lifeline/detail/round_generators.hpp"
+#include "wire/runtime_section.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -25,7 +29,12 @@ struct GeneratorStates {
   std::optional<Rand48State> rand48_words;
 };
 
-// NOLINTBEGIN(concurrency-mt-unsafe): no user code is running.
+constinit thread_local GeneratorScope* current_scope = nullptr;
+
+/// The `make_root` of a late bag can run beside set-up code.
+LIFELINE_RUNTIME_SECTION constinit std::mutex states_mutex;
+
+// NOLINTBEGIN(concurrency-mt-unsafe): only an abandoned task can draw at the same time.
 
 /// glibc stores the type and the position in the first word of a state that it leaves.
 std::vector<std::int32_t> read_random_state() {
@@ -50,20 +59,32 @@ Rand48State read_rand48_state() {
 }  // namespace
 
 Bytes encode_generator_states(bool includes_random, bool includes_rand48) {
+  const GeneratorScope own_calls;
+  const std::scoped_lock lock(states_mutex);
   Bytes suffix = encode(GeneratorStates{includes_random ? read_random_state() : std::vector<std::int32_t>(),
                                         includes_rand48 ? std::optional(read_rand48_state()) : std::nullopt});
   const auto size = static_cast<std::uint16_t>(suffix.size());
   return suffix.append(reinterpret_cast<const char*>(&size), sizeof(size)).append(signature);
 }
 
-BytesView restore_generator_states(BytesView problem) {
+BytesView remove_generator_states(BytesView encoding) {
+  if (!encoding.ends_with(signature)) {
+    return encoding;
+  }
   std::uint16_t size = 0;
-  if (!problem.ends_with(signature)) {
+  const std::size_t end_offset = encoding.size() - signature.size() - sizeof(size);
+  encoding.copy(reinterpret_cast<char*>(&size), sizeof(size), end_offset);
+  return encoding.substr(0, end_offset - size);
+}
+
+BytesView restore_generator_states(BytesView problem) {
+  const BytesView prefix = remove_generator_states(problem);
+  if (prefix.size() == problem.size()) {
     return problem;
   }
-  const std::size_t end_offset = problem.size() - signature.size() - sizeof(size);
-  problem.copy(reinterpret_cast<char*>(&size), sizeof(size), end_offset);
-  auto states = decode<GeneratorStates>(problem.substr(end_offset - size, size));
+  auto states = Decoder(problem.substr(prefix.size())).read<GeneratorStates>();
+  const GeneratorScope own_calls;
+  const std::scoped_lock lock(states_mutex);
   if (!states.random_words.empty()) {
     static auto& random_words = *new std::vector<std::int32_t>();  // The C library keeps the pointer.
     ::setstate(reinterpret_cast<char*>(states.random_words.data()));
@@ -72,9 +93,23 @@ BytesView restore_generator_states(BytesView problem) {
   if (states.rand48_words) {
     ::seed48(states.rand48_words->data());
   }
-  return problem.substr(0, end_offset - size);
+  return prefix;
 }
 
 // NOLINTEND(concurrency-mt-unsafe)
+
+GeneratorScope::GeneratorScope(std::function<void()> on_first_call)
+    : outer_scope_(std::exchange(current_scope, this)), on_first_call_(std::move(on_first_call)) {}
+
+GeneratorScope::~GeneratorScope() {
+  current_scope = outer_scope_;
+}
+
+void GeneratorScope::note_call() {
+  const GeneratorScope* const scope = current_scope;
+  if (scope != nullptr && !std::exchange(scope->has_call_, true) && scope->on_first_call_) {
+    scope->on_first_call_();
+  }
+}
 
 }  // namespace lifeline::detail

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "lifeline/detail/bytes.hpp"
 
@@ -16,5 +17,24 @@ Bytes encode_generator_states(bool includes_random, bool includes_rand48);
 
 /// Returns `problem` without such a suffix. If it has one, this sets the generators to its states.
 BytesView restore_generator_states(BytesView problem);
+
+/// While it exists, it observes the calling thread's calls of the generators.
+class GeneratorScope {
+ public:
+  explicit GeneratorScope(std::function<void()> on_first_call = {});
+  ~GeneratorScope();
+  GeneratorScope(const GeneratorScope&) = delete;
+  GeneratorScope& operator=(const GeneratorScope&) = delete;
+
+  /// Precedes each call that seeds a generator or draws from it.
+  static void note_call();
+
+  [[nodiscard]] bool has_call() const { return has_call_; }
+
+ private:
+  GeneratorScope* outer_scope_;
+  std::function<void()> on_first_call_;
+  mutable bool has_call_ = false;
+};
 
 }  // namespace lifeline::detail

@@ -111,21 +111,6 @@ std::unique_lock<std::mutex> lock_root_mutex(std::mutex& mutex) {
   return lock;
 }
 
-bool call_with_copy_check(const std::function<void()>& make_root, const std::function<Bytes()>& encode_root) {
-  const RootWrites writes = record_root_writes(make_root);
-  if (writes.thread_variable || (!writes.shared_variable && !StaticVariables::has_only_sections())) {
-    return false;
-  }
-  // Another state holds something of its worker's own, such as the index of a solver.
-  const Bytes first_root = encode_root();
-  // A copy lacks reserved capacity and the effects of a call on its thread, so it replaces only a call that
-  // would write again.
-  const auto repeat_call = [&] {
-    return encode(find_static_write(make_root, true).has_value() && encode_root() == first_root);
-  };
-  return call_in_forked_child(repeat_call, writes.duration) == encode(true);
-}
-
 bool has_worker_process_setting() {
   const char* const setting = std::getenv("LIFELINE_WORKER_PROCESSES");  // NOLINT(concurrency-mt-unsafe)
   return setting != nullptr && std::string_view(setting) == "1";

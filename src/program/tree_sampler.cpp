@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "program/batch_scope.hpp"
 #include "program/task_scope.hpp"
 #include "wire/user_code.hpp"
 
@@ -94,7 +95,7 @@ bool TreeSampler::expand_bag(const WeightedBag& parent) {
                                 .split_time = TaskSignals::Clock::now() + split_age};
   if (parts.empty()) {
     origin.running_bag = bag.get();
-    *task_count_ += parent.weight * static_cast<double>(bag->process_tasks(one_task));
+    *task_count_ += parent.weight * static_cast<double>(process_batch(*bag, one_task));
     origin.running_bag = nullptr;
     if (bag->get_key_record_size() > 0) {
       return false;  // A sample cannot tell how many keys are distinct.

@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "program/batch_scope.hpp"
 #include "program/mapped_files.hpp"
 #include "program/merge_duration.hpp"
 #include "program/task_scope.hpp"
@@ -85,6 +86,7 @@ void Worker::on_wait() {
 
 /// A released permit later makes a thread publish, so the release obeys the rate limit of result deltas.
 void Worker::begin_blocking() {
+  suspend_batch();
   if (!bag_->is_set_up()) {
     scheduler_->begin_blocking(index_, pacing_.get_next_result_time());
   }
@@ -93,6 +95,7 @@ void Worker::begin_blocking() {
 std::chrono::nanoseconds Worker::end_blocking() {
   const auto duration = bag_->is_set_up() ? WorkerClock::duration() : scheduler_->end_blocking(index_);
   released_duration_ += duration;
+  resume_batch();
   return duration;
 }
 
@@ -426,7 +429,7 @@ void Worker::run_batch(std::uint32_t signal) {
   origin_.running_bag = bag_.get();
   origin_.may_end_process = may_end_process();
   inspection_lock_.unlock();
-  const std::uint64_t task_count = bag_->process_tasks(condition);
+  const std::uint64_t task_count = process_batch(*bag_, condition);
   origin_.running_bag = nullptr;
   inspection_lock_.lock();
   if (inspection_error_) {

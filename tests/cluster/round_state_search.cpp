@@ -2,6 +2,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
 #include <iostream>
 #include <lifeline/lifeline.hpp>
@@ -215,30 +216,44 @@ struct SeededRound : CountedRounds<0> {
   static void execute(Task task, lifeline::Context<SeededRound>& context) { context.add(task); }
 };
 
-/// `validate` seeds `rand` with the variable SEED, which stands for a clock, and `set_up` draws the offset.
-/// The result is the sum of the offset and the weight over 256 leaves.
+/// `validate` seeds `rand` with the variable SEED or else the clock, and set-up code draws each round's
+/// offset. The result is the sum of the offset and the weight over the 256 leaves of all rounds.
 struct DrawingSetUp {
   using Task = int;
   using Result = long;
 
   struct Round {
     long offset = 0;
+    int index = 0;
+    long earlier_sum = 0;
   };
 
+  int last_round_index = 0;
   bool has_random_weight = false;
   int delay_s = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add_flag("--random-weight", "`make_root` draws the weight", has_random_weight);
+    arguments.add("--last-round", "The index of the last round", last_round_index);
     arguments.add("--delay-s", "The time that `set_up` waits before it draws", delay_s);
   }
 
   // NOLINTBEGIN(concurrency-mt-unsafe, cert-msc*)
-  static void validate() { std::srand(static_cast<unsigned>(std::stoul(std::getenv("SEED")))); }
+  static void validate() {
+    const char* const seed = std::getenv("SEED");
+    std::srand(static_cast<unsigned>(seed != nullptr ? std::stol(seed) : std::time(nullptr)));
+  }
 
   [[nodiscard]] Round set_up(lifeline::SetupContext& /*context*/) const {
     std::this_thread::sleep_for(std::chrono::seconds(delay_s));
     return {std::rand() % 100};
+  }
+
+  [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, Result sum,
+                                                       lifeline::SetupContext& /*context*/) const {
+    return round.index < last_round_index
+               ? std::optional(Round{std::rand() % 100, round.index + 1, round.earlier_sum + sum})
+               : std::nullopt;
   }
 
   [[nodiscard]] Task make_root() const {
@@ -255,6 +270,8 @@ struct DrawingSetUp {
     std::this_thread::sleep_for(std::filesystem::exists("slow") ? 300ms : 2ms);
     context.add(context.get_round().offset + copied_weight);
   }
+
+  static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
 };
 
 /// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.

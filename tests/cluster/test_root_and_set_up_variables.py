@@ -60,13 +60,29 @@ def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(clust
 
 
 @pytest.mark.parametrize("is_stripped", [False, True])
-@pytest.mark.parametrize("option", ["--append", "--slot", "--register"])
-def test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker(
+@pytest.mark.parametrize("option", ["--refill", "--slot", "--register"])
+def test_each_worker_of_a_space_with_moves_calls_make_root_between_the_tasks_of_the_others(
     cluster, option, is_stripped
 ):
     (cluster.directory / "moves").touch()
     program = strip_program(cluster, "undeclared-search") if is_stripped else "undeclared-search"
     assert_output(cluster.run_process(program, "run", "--workers", 4, option), "511\n")
+
+
+@pytest.mark.parametrize("is_stripped", [False, True])
+@pytest.mark.parametrize("form", ["moves", "pointer_moves"])
+@pytest.mark.parametrize("option", ["--append", "--draw"])
+def test_make_root_of_a_space_with_moves_is_refused_if_a_further_call_changes_the_result(
+    cluster, option, form, is_stripped
+):
+    (cluster.directory / form).touch()
+    program = strip_program(cluster, "undeclared-search") if is_stripped else "undeclared-search"
+    if option == "--append":
+        assert_output(cluster.run_process(program, "sequential", option), "511\n")
+    process = cluster.run_process(program, "run", "--workers", 4, option, "--endless")
+    process.assert_exit_code(1)
+    effect = "a static variable" if is_stripped else "the static variable `"
+    assert f"each call of `make_root` changes {effect}" in process.read_stderr()
 
 
 def test_thread_local_variable_of_make_root_reaches_the_workers_of_a_stripped_program(cluster, monkeypatch):

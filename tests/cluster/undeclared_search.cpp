@@ -6,6 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -88,11 +89,17 @@ struct WeightSum {
 struct PlainState {
   int depth = 0;
   int slot_index = -1;
+  int drawn_weight = 0;
+  int first_move = 0;
+  std::vector<int> reserved_path{};
 };
 
 struct PointerState {
   int depth = 0;
   int slot_index = -1;
+  int drawn_weight = 0;
+  int first_move = 0;
+  std::vector<int> reserved_path{};
   const int* unused_pointer = nullptr;
 
   bool operator==(const PointerState&) const = default;
@@ -109,11 +116,27 @@ struct TableLengthSum {
   bool is_appending = false;
   bool has_slots = false;
   bool registers_threads = false;
+  bool is_refilling = false;
+  bool is_drawing = false;
+  bool is_endless = false;
+  bool has_late_reads = false;
+  int seed = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add_flag("--append", "`make_root` fills the table, instead of `make_search`", is_appending);
     arguments.add_flag("--slot", "`make_root` allocates a slot for its state", has_slots);
     arguments.add_flag("--register", "`make_root` registers its thread for `apply_move`", registers_threads);
+    arguments.add_flag("--refill", "`make_root` empties the table, and fills it again", is_refilling);
+    arguments.add_flag("--draw", "`make_root` draws a weight for its state", is_drawing);
+    arguments.add_flag("--endless", "The tree has over 2^40 states", is_endless);
+    arguments.add_flag("--late", "Only the second half of the tree reads the table", has_late_reads);
+    arguments.add("--seed-of-validate", "For `srand`, unless it is 0", seed);
+  }
+
+  void validate() const {
+    if (seed != 0) {
+      std::srand(seed);
+    }
   }
 
   /// Returns whether the calling thread was not yet registered.
@@ -144,28 +167,49 @@ struct TableLengthSum {
   }
 
   [[nodiscard]] State make_root() const {
-    static std::atomic<int> slot_count = 0;
+    static std::atomic<int> call_count = 0;
+    const int call_index = call_count++;
     get_length() += is_appending ? 1 : 0;
+    if (is_refilling) {
+      get_length() = 0;
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      get_length() = 1;
+    }
     if (registers_threads) {
       register_thread();
     }
-    return {.slot_index = has_slots ? slot_count++ : -1};
+    State state{.slot_index = has_slots ? call_index : -1};
+    state.drawn_weight = is_drawing ? std::rand() : 0;  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    state.reserved_path.reserve(1);
+    return state;
   }
 
-  static int make_cursor(const State& state) { return state.depth < 8 ? 2 : 0; }
+  [[nodiscard]] int make_cursor(const State& state) const {
+    return state.depth < (is_endless ? 40 : 8) ? 2 : 0;
+  }
   static bool make_next_move(const State& /*state*/, int& cursor, Move& move) {
     return (move = cursor--) > 0;
   }
-  void apply_move(State& state, const Move& /*move*/) const {
+  void apply_move(State& state, const Move& move) const {
     if (registers_threads && register_thread()) {
       throw std::logic_error("this thread has not called `make_root`");
     }
-    ++state.depth;
+    if (state.reserved_path.capacity() == 0) {
+      throw std::logic_error("the state lacks the capacity that `make_root` has reserved");
+    }
+    state.first_move = ++state.depth == 1 ? move : state.first_move;
   }
-  static void undo_move(State& state, const Move& /*move*/) { --state.depth; }
+  static void undo_move(State& state, const Move& /*move*/) {
+    state.first_move = --state.depth == 0 ? 0 : state.first_move;
+  }
 
-  static void visit(const State& state, Result& result) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  void visit(const State& state, Result& result) const {
+    std::this_thread::sleep_for(std::chrono::milliseconds(has_late_reads ? 5 : 1));
+    if (has_late_reads && state.first_move != 1) {
+      ++result;
+      return;
+    }
+    result += state.drawn_weight;
     result += state.slot_index < 0 || take_slot(state.slot_index) ? get_length().load() : 0;
   }
 };

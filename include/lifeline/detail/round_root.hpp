@@ -30,11 +30,8 @@ void call_with_root_check(const std::function<void()>& make_root, RootEffects& e
 /// Locks `mutex`, whose holder may be in call_with_root_check().
 std::unique_lock<std::mutex> lock_root_mutex(std::mutex& mutex);
 
-/// Calls `make_root`, and returns whether it has changed a static variable, while a copy of its state can
-/// replace another call. `encode_root` returns the state of the latest call.
-bool call_with_copy_check(const std::function<void()>& make_root, const std::function<Bytes()>& encode_root);
-
-/// Whether the environment has LIFELINE_WORKER_PROCESSES=1.
+/// Whether this is the template of the worker processes that LIFELINE_WORKER_PROCESSES=1 has requested, or
+/// one of those. It is false in their node.
 bool forces_worker_processes();
 
 /// Unlike a std::thread::id, it is never reused.
@@ -49,11 +46,6 @@ class RoundRoot {
 
   RoundRoot(const Search& search, std::shared_ptr<const Round> round, RootEffects& effects)
       : search_(&search), round_(std::move(round)) {
-    if constexpr (requires { search.allow_root_copies(); }) {
-      if (!effects.has_first_call) {
-        search.allow_root_copies();
-      }
-    }
     call_with_root_check([this] { bag_.emplace(make_root_bag(*search_, *round_)); }, effects);
     sets_thread_locals_ = effects.sets_thread_locals;
   }

@@ -19,6 +19,7 @@
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/object_types.hpp"
+#include "lifeline/detail/round_generators.hpp"
 #include "lifeline/detail/search_accumulator.hpp"
 #include "lifeline/detail/search_bag.hpp"
 #include "lifeline/input_file.hpp"
@@ -40,6 +41,9 @@ PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> c
 
 /// Runs `job`, which is user code and must not throw, on the thread pool.
 void run_in_background(std::function<void()> job);
+
+/// The result of Program::find_instance_conflict for a search that has more than one phase.
+inline constexpr const char* rounds_conflict = "rounds or set-up code";
 
 /// Encoded results whose combination is the result of a phase.
 using ResultParts = std::span<const BytesView>;
@@ -113,7 +117,7 @@ struct SearchPhases {
 
   /// See Program::find_instance_conflict.
   static constexpr const char* instance_conflict =
-      HasSetUp<Search> || HasNextRound<Search> || HasSetUpReport<Search> ? "rounds or set-up code"
+      HasSetUp<Search> || HasNextRound<Search> || HasSetUpReport<Search> ? rounds_conflict
       : requires { requires Search::has_keyed_states; }                  ? "`get_key`"
                                                                          : nullptr;
 
@@ -124,7 +128,10 @@ struct SearchPhases {
     return !is_set_up(phase) && !HasNextRound<Search> && !HasSetUpReport<Search>;
   }
 
-  static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
+  static Round decode_round(BytesView input) {
+    const BytesView round = remove_generator_states(input);
+    return round.empty() ? Round{} : decode<Round>(round);
+  }
 
   /// Another thread frees a large result, which takes as long as decoding it.
   static std::shared_ptr<Result> decode_result(ResultParts parts) {
@@ -174,27 +181,36 @@ struct SearchPhases {
     return encoding;
   }
 
-  static PhaseOutcome run_set_up(const Search& search, const Phase& phase, WorkerService* service) {
+  static PhaseOutcome run_set_up(const Search& search, const Phase& phase, WorkerService* service,
+                                 RoundGenerators& generators) {
     check_mapped_files();
     SetupContext context(service);
     if constexpr (HasSetUp<Search>) {
       if (phase.index == 0) {
         const auto set_up = [&] { return std::optional<Round>(std::in_place, search.set_up(context)); };
-        return {.is_final = false, .output = SharedBytes(*encode_next_round(search, set_up))};
+        return generators.call_set_up({}, {}, [&] {
+          return PhaseOutcome{.is_final = false, .output = SharedBytes(*encode_next_round(search, set_up))};
+        });
       }
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
     if (completed.result == encode(ResultKind::set_up)) {
       return {.is_final = false, .output = SharedBytes::retain_range(completed.round)};
     }
-    return continue_after_round(search, completed.round, {&completed.result, 1}, context);
+    return continue_after_round(search, completed.round, {&completed.result, 1}, context, generators);
   }
 
   static PhaseOutcome continue_after_round(const Search& search, BytesView encoded_round, ResultParts parts,
-                                           SetupContext& context) {
+                                           SetupContext& context, RoundGenerators& generators) {
     const Round round = decode_round(encoded_round);
-    const std::shared_ptr<Result> decoded_result = decode_result(parts);
-    const Result& result = *decoded_result;
+    const std::shared_ptr<Result> result = decode_result(parts);
+    return generators.call_set_up(
+        encoded_round, [&] { make_root_bag(search, round); },
+        [&] { return call_next_set_up(search, round, *result, context); });
+  }
+
+  static PhaseOutcome call_next_set_up(const Search& search, const Round& round, const Result& result,
+                                       SetupContext& context) {
     if constexpr (HasNextRound<Search>) {
       const auto set_up = [&] { return search.set_up_next_round(round, result, context); };
       if (std::optional<Bytes> next_round = encode_next_round(search, set_up)) {
@@ -211,11 +227,12 @@ struct SearchPhases {
   }
 
   /// Requires at least one of `parts`.
-  static PhaseOutcome finish_phase(const Search& search, const Phase& phase, ResultParts parts) {
+  static PhaseOutcome finish_phase(const Search& search, const Phase& phase, ResultParts parts,
+                                   RoundGenerators& generators) {
     if (std::ranges::any_of(parts, is_result_list)) {
       const Bytes result = combine_parts(parts);
       const BytesView part = result;
-      return finish_phase(search, phase, {&part, 1});
+      return finish_phase(search, phase, {&part, 1}, generators);
     }
     if (is_set_up(phase)) {
       const auto part = std::ranges::max_element(parts, {}, &BytesView::size);
@@ -225,7 +242,8 @@ struct SearchPhases {
       if (!has_set_up_calls && count_part_bytes(parts) >= min_direct_set_up_size) {
         check_mapped_files();
         SetupContext context(nullptr);
-        PhaseOutcome outcome = continue_after_round(search, phase.input.get_view(), parts, context);
+        PhaseOutcome outcome =
+            continue_after_round(search, phase.input.get_view(), parts, context, generators);
         if (!outcome.is_final) {
           check_mapped_files();
           outcome.output =
@@ -473,8 +491,10 @@ class SearchProgram final : public Program,
         [&]<typename Search>(const Search& search) -> std::unique_ptr<WorkerBag> {
           prepare_user_thread();
           if (SearchPhases<Search>::is_set_up(phase)) {
-            return make_set_up_bag([&search, phase, service] {
-              const auto set_up = [&] { return SearchPhases<Search>::run_set_up(search, phase, service); };
+            return make_set_up_bag([this, &search, phase, service] {
+              const auto set_up = [&] {
+                return SearchPhases<Search>::run_set_up(search, phase, service, generators_);
+              };
               return service != nullptr ? service->run_set_up(phase, set_up) : set_up();
             });
           }
@@ -521,7 +541,7 @@ class SearchProgram final : public Program,
   [[nodiscard]] PhaseOutcome finish_phase_from_parts(const Phase& phase, ResultParts parts) const {
     return std::visit(
         [&]<typename Search>(const Search& search) {
-          return SearchPhases<Search>::finish_phase(search, phase, parts);
+          return SearchPhases<Search>::finish_phase(search, phase, parts, generators_);
         },
         get_searches());
   }
@@ -612,7 +632,15 @@ class SearchProgram final : public Program,
       return nullptr;
     }
     if (!root || is_other_round) {
-      root_ = root = std::make_shared<RoundRoot<Search>>(search, get_round<Search>(phase), root_effects_);
+      if constexpr (requires { search.enable_root_checks(*this); }) {
+        if (!root) {
+          search.enable_root_checks(*this);
+        }
+      }
+      const auto round = get_round<Search>(phase);
+      generators_.call_make_root(phase.input.get_view(), [&] {
+        root_ = root = std::make_shared<RoundRoot<Search>>(search, round, root_effects_);
+      });
       root_phase_ = phase;
     }
     root_phase_.execution_number = std::max(root_phase_.execution_number, phase.execution_number);
@@ -700,6 +728,7 @@ class SearchProgram final : public Program,
   mutable std::mutex root_mutex_;
   mutable Phase root_phase_;
   mutable RootEffects root_effects_;
+  mutable RoundGenerators generators_;
   mutable std::shared_ptr<void> root_;  ///< A RoundRoot. It may point into the search.
 };
 

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "lifeline/detail/object_types.hpp"
-#include "lifeline/skeletons/root_state.hpp"
 #include "lifeline/skeletons/undo_verifier.hpp"
 
 namespace lifeline::detail {
@@ -30,9 +29,9 @@ class AppliedPath {
   using Move = typename Space::Move;
   using Step = PathStep<Move>;
 
-  AppliedPath(const Space& space, const RootStates<Space>& root_states)
+  explicit AppliedPath(const Space& space)
       : space_(&space),
-        state_(root_states.make_state(space)),
+        state_(space.make_root()),
         verifier_(verifies_spaces ? std::make_unique<UndoVerifier<State>>() : nullptr) {
     register_type_size<State>();
     register_type_size<UndoStep>();

@@ -140,8 +140,8 @@ class BestFirstBag final : public SearchBag<Search> {
   /// The search as the stack sees it during a probe.
   struct LimitedSearch {
     const Search& search;
-    const Space& space_;                    // NOLINT(*-identifier-naming): as in the search.
-    const RootStates<Space>& root_states_;  // NOLINT(*-identifier-naming): likewise.
+    const Space& space_;             // NOLINT(*-identifier-naming): as in the search.
+    const RootStates& root_states_;  // NOLINT(*-identifier-naming): likewise.
     ProbeLimit<typename Space::Value>& limit;
 
     std::uint64_t call_with_visitor(auto& context, auto& summary, const auto& traverse) const {

@@ -182,7 +182,11 @@ class BranchAndBound {
 
   /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
-  void allow_root_copies() const { root_states_.allow_copies(); }
+  void enable_root_checks(const detail::Program& program) const
+    requires detail::AppliesMoves<SkeletonSpace>
+  {
+    root_states_.enable_checks(program);
+  }
 
   /// Returns the value that the job prints, whose fields depend on the options. Throws std::logic_error if
   /// the best solution refutes the root's bound.
@@ -411,7 +415,7 @@ class BranchAndBound {
   }
 
   SkeletonSpace space_;
-  detail::RootStates<SkeletonSpace> root_states_;
+  detail::RootStates root_states_;
   Options options_;
   bool has_options_ = true;
   std::optional<Solution<Value, Witness>> given_solution_;

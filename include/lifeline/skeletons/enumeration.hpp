@@ -21,8 +21,7 @@ namespace lifeline {
 ///
 /// In the space of any skeleton:
 ///
-/// - With moves, each worker thread calls `make_root` once, or gets a copy (root_state.hpp). A steal costs
-/// time in proportion to the
+/// - With moves, each worker thread calls `make_root` once, and a steal costs time in proportion to the
 ///   depth. `check` verifies `undo_move` for every move of the first 100 ms, and then for each subtree of the
 ///   root. It uses `operator==` if State has one and is copyable, and otherwise needs a serializable State.
 /// - The optional `get_key(state)` and `get_cost(state)` are called on the root and on each new child, before
@@ -63,7 +62,11 @@ class Enumeration {
 
   /// For the runtime.
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
-  void allow_root_copies() const { root_states_.allow_copies(); }
+  void enable_root_checks(const detail::Program& program) const
+    requires detail::AppliesMoves<SkeletonSpace>
+  {
+    root_states_.enable_checks(program);
+  }
 
  private:
   friend Bag;
@@ -102,7 +105,7 @@ class Enumeration {
   }
 
   SkeletonSpace space_;
-  detail::RootStates<SkeletonSpace> root_states_;
+  detail::RootStates root_states_;
 };
 
 }  // namespace lifeline

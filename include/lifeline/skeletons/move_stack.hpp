@@ -9,6 +9,7 @@
 #include "lifeline/skeletons/frame_stack.hpp"
 #include "lifeline/skeletons/keyed_states.hpp"
 #include "lifeline/skeletons/move_recursion.hpp"
+#include "lifeline/skeletons/root_state.hpp"
 
 namespace lifeline::detail {
 
@@ -257,9 +258,9 @@ class MoveStack {
     }
   }
 
-  void start_branch(const Space& space, const RootStates<Space>& root_states) {
+  void start_branch(const Space& space, const RootStates& root_states) {
     if (!applied_path_) {
-      applied_path_ = std::make_unique<AppliedPath<Space>>(space, root_states);
+      applied_path_ = root_states.make_state_owner<AppliedPath<Space>>(space);
     }
     Branch branch = std::move(waiting_branches_.back());
     waiting_branches_.pop_back();

@@ -44,12 +44,12 @@ def test_static_table_that_set_up_code_fills_reaches_all_nodes(cluster):
         assert_promise(result == 6 * 256, f"the result is {result}", result < 6 * 256)
 
 
-@mark_known_issue("a state that is no plain struct may point into itself", is_deterministic=False)
-def test_make_root_of_a_state_with_a_pointer_fills_its_table_once(cluster):
-    (cluster.directory / "pointer_moves").touch()
+@mark_known_issue("the trial runs only the first tasks", is_deterministic=False)
+def test_make_root_that_appends_for_late_tasks_is_refused(cluster):
+    (cluster.directory / "moves").touch()
     arguments = ["--append"] if HAS_TRIGGER else []
-    process = cluster.run_process("undeclared-search", "run", "--workers", 4, *arguments)
-    if "static variable" not in process.read_stderr():
+    process = cluster.run_process("undeclared-search", "run", "--workers", 4, "--late", *arguments)
+    if "each call of `make_root` changes" not in process.read_stderr():
         result = int(process.read_stdout())
         assert_promise(result == 511, f"the result is {result}", result > 511)
 
