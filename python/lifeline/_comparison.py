@@ -78,7 +78,7 @@ def serve_caller() -> None:
     requests, replies = open(os.dup(0), "rb"), open(os.dup(1), "wb")
     for descriptor in (0, 1):
         os.dup2(2, descriptor)
-    loaded = load_definition(pickle.load(requests))
+    loaded = load_definition(*pickle.load(requests))
     reply = loaded.describe_search().texts
     while True:
         pickle.dump(reply, replies)
@@ -123,6 +123,9 @@ class Comparison:
         assert self.node.stdin is not None
         pickle.dump(request, self.node.stdin)
         self.node.stdin.flush()
+
+    def send_definition(self) -> None:
+        self.send_request((self.definition.data, self.definition.caller_files))
 
     def read_reply(self) -> Any:
         assert self.node.stdout is not None
@@ -204,7 +207,7 @@ class Comparison:
         for hash_seed in range(1, HASH_SEED_COUNT + 1):
             with start_node(hash_seed) as node:
                 other = Comparison(self.definition, node)
-                other.send_request(self.definition.data)
+                other.send_definition()
                 other.read_reply()
                 other.send_request(request)
                 other_summaries = other.read_reply()
@@ -278,7 +281,7 @@ def make_compared_definition(searches: list[Any], make_definition: Callable[[], 
             if len(searches) == 1:  # Instances may share the changed object.
                 call_in_caller = functools.partial(comparison.call_in_caller, searches[0])
                 definition = comparison.definition = add_repeated_methods(definition, call_in_caller)
-            comparison.send_request(definition.data)
+            comparison.send_definition()
             for index in select_search_indices(searches):
                 selection = comparison.select_samples(searches[index])
                 if index == 0:  # The node has loaded the search meanwhile.

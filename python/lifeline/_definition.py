@@ -10,11 +10,13 @@ import types
 import zlib
 from typing import Any, NamedTuple, TypedDict
 
+from ._caller_files import describe_caller_files
 from ._description import Description
 from ._errors import InputError
 from ._files import CHECKSUM_SIZE, append_checksum
 from ._job_definitions import StoredDefinitions, describe_definitions, is_definition
 from ._libraries import capture_library_state, read_user_source, reseeds_numpy, seeds_random
+from ._locations import CallerFiles
 from ._pickling import dump_search
 from ._reduction import import_cloudpickle, is_own_module, type_traits
 from ._references import Reference
@@ -61,6 +63,7 @@ class Definition(NamedTuple):
     seeds_random: bool
     reseeds_numpy: bool
     used_modules: set[str]  # Those of the user that the search is known to use.
+    caller_files: CallerFiles
 
 
 def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:
@@ -153,7 +156,8 @@ def make_definition(search: object, kind: str, process_state: list[str], job_dir
     data = join_definition(header, pickles)
     objects = [*module_objects.values(), *pickled_search.objects]
     seed_flags = seeds_random(source), reseeds_numpy(source)
-    return Definition(header, data, objects, pickled_search.description, *seed_flags, used_modules)
+    description = pickled_search.description
+    return Definition(header, data, objects, description, *seed_flags, used_modules, describe_caller_files())
 
 
 def join_definition(header: Header, pickles: bytes) -> bytes:

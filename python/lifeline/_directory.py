@@ -81,9 +81,10 @@ def select_working_directory(header: Header, stored_header: Header) -> str:
 
 
 def make_locations(
-    header: Header, stored_header: Header, stored_definition: bytes, caller_names: list[str] | None
+    definition: Definition, stored_header: Header, stored_definition: bytes, caller_names: list[str] | None
 ) -> Locations:
     """The job keeps its list of libraries, whichever others this process has loaded."""
+    header = definition.header
     return Locations(
         definition_fingerprint=_native.compute_fingerprint(stored_definition),
         job_directory=header["job_directory"],
@@ -96,6 +97,7 @@ def make_locations(
             for name, (path, _) in stored_header.get("native_libraries", {}).items()
         },
         caller_names=caller_names,
+        caller_files=definition.caller_files,
     )
 
 
@@ -182,7 +184,7 @@ class JobDirectory:
         header, stored_header = definition.header, split_definition(data)[0]
         interpreter = shlex.join([sys.executable, "-P", "-u", str(PACKAGE_DIRECTORY / "_main.py"), kind])
         caller_names = sorted(list_names_after_call()) if compare_with_caller else None
-        locations = make_locations(header, stored_header, data, caller_names)
+        locations = make_locations(definition, stored_header, data, caller_names)
         variables = {LOCATIONS_VARIABLE: format_locations(locations)}
         arguments = [str(self.store_file("definition", data))]
         if isinstance(search, list):

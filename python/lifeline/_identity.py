@@ -3,6 +3,7 @@
 import importlib
 import sys
 
+from ._caller_files import describe_caller_files, protect_caller_files
 from ._definition import Definition, Header, list_variable_digests
 from ._forking import call_in_fork
 from ._format_1 import VariableCodecOfFormat1, compute_digest_of_format_1
@@ -49,11 +50,13 @@ def describe_initial_variables(names: set[str], own_names: set[str], process_sta
     def import_again() -> Variables:
         for name in names:
             sys.modules.pop(name, None)
-        for name in names:
-            importlib.import_module(name)
+        with protect_caller_files(caller_files):
+            for name in names:
+                importlib.import_module(name)
         digests = list_variable_digests(capture_module_state(own_names | names, process_state))
         return {name: digests[name] for name in names}
 
+    caller_files = describe_caller_files()  # The fork lacks the open files.
     return (call_in_fork(import_again, IMPORT_TIMEOUT_S) if names else None) or {}
 
 

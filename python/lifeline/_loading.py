@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import _errors, _native, _pickling
+from ._caller_files import protect_caller_files
 from ._changes import SET_UP_METHOD_NAMES, forbid_changes
 from ._definition import Header, split_definition
 from ._description import Describer, Description
@@ -24,7 +25,7 @@ from ._instance_workers import make_instance_worker
 from ._job_definitions import node_job
 from ._libraries import LibraryState, verify_libraries
 from ._loaded_files import loaded_files
-from ._locations import Locations, read_locations
+from ._locations import CallerFiles, Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
@@ -87,13 +88,20 @@ class SynchronizingLoader:
 class SynchronizingFinder(importlib.abc.MetaPathFinder):
     """Makes each imported module equal to the caller's, or refuses it."""
 
-    def __init__(self, header: Header, synchronizer: ModuleSynchronizer, library_state: LibraryState) -> None:
+    def __init__(
+        self,
+        header: Header,
+        synchronizer: ModuleSynchronizer,
+        library_state: LibraryState,
+        caller_files: CallerFiles | None,
+    ) -> None:
         self.modules = header["modules"]
         self.importing_modules = header.get("importing_modules", [])
         # Format 1 lacks the modules that only a task imports.
         self.user_directories = set(filter(is_user_file, sys.path)) if "format" in header else set()
         self.synchronizer = synchronizer
         self.library_state = library_state
+        self.caller_files = caller_files
         self.is_importing_own_module = False
         self.is_verification_deferred = False
 
@@ -116,6 +124,7 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
             if is_own and not self.is_importing_own_module:
                 self.is_importing_own_module = True
                 stack.callback(setattr, self, "is_importing_own_module", False)
+                stack.enter_context(protect_caller_files(self.caller_files))
                 stack.enter_context(self.synchronizer.synchronize_imports())
             yield
             if is_own:
@@ -220,7 +229,9 @@ def enter_locations(header: Header, locations: Locations | None) -> None:
             return os.chdir(directory)
 
 
-def load_definition(definition: bytes, locations: Locations | None = None) -> LoadedSearches:
+def load_definition(
+    definition: bytes, caller_files: CallerFiles | None, locations: Locations | None = None
+) -> LoadedSearches:
     if not definition.startswith(b'{"kind"') and not has_valid_checksum(definition):  # Format 1 has none.
         raise ValueError("the file python/definition-* was damaged when the job began; use a new job_dir")
     header, pickles = split_definition(definition)
@@ -235,7 +246,7 @@ def load_definition(definition: bytes, locations: Locations | None = None) -> Lo
     synchronizer = ModuleSynchronizer(
         module_state, VariableCodec if "format" in header else VariableCodecOfFormat1
     )
-    finder = SynchronizingFinder(header, synchronizer, library_state)
+    finder = SynchronizingFinder(header, synchronizer, library_state, caller_files)
     sys.meta_path.insert(0, finder)
     linecache.cache.update({name: (0, None, lines, name) for name, lines in header["cells"].items()})
     with finder.defer_verification():
@@ -266,7 +277,8 @@ class LoadedDefinition:
             python_directory, locations = Path(sys.argv[2]).absolute(), read_locations(sys.argv[2])
             _errors.exception_directory = python_directory
             loaded_files.start_recording(python_directory, locations["native_libraries"] if locations else ())
-            self.outcome = load_definition(definition, locations)
+            caller_files = locations["caller_files"] if locations else None
+            self.outcome = load_definition(definition, caller_files, locations)
             if locations and locations["caller_names"] is not None:
                 task_monitor.caller_names = frozenset(locations["caller_names"])
         except Exception as error:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <string_view>
+#include <utility>
 
 namespace lifeline::python {
 namespace {
@@ -28,6 +29,39 @@ void add_loading_hook(py::object callback) {
   }
 }
 
+struct FileOpeningHook {
+  initproc initialize_file = nullptr;  ///< The original initializer of `io.FileIO`.
+  py::object callback;
+};
+
+FileOpeningHook& get_file_opening_hook() {
+  static auto& hook = *new FileOpeningHook();  // It outlives the interpreter.
+  return hook;
+}
+
+int initialize_hooked_file(PyObject* file, PyObject* arguments, PyObject* keywords) {
+  constexpr Py_ssize_t argument_count_of_open = 4;
+  const auto [initialize_file, callback] = get_file_opening_hook();
+  if (callback.is_none() || keywords != nullptr || PyTuple_GET_SIZE(arguments) != argument_count_of_open) {
+    return initialize_file(file, arguments, keywords);
+  }
+  const auto new_arguments =
+      py::reinterpret_steal<py::object>(PyObject_Call(callback.ptr(), arguments, nullptr));
+  return new_arguments ? initialize_file(file, new_arguments.ptr(), nullptr) : -1;
+}
+
+/// Unless it is None, `callback` maps the arguments that `open` passes to `io.FileIO` to a tuple of others.
+/// A replacement of `builtins.open` would miss the aliases that exist, and would stay in new ones.
+void set_file_opening_hook(py::object callback) {
+  FileOpeningHook& hook = get_file_opening_hook();
+  hook.callback = std::move(callback);
+  if (hook.initialize_file == nullptr) {
+    const py::object file_type = py::module_::import("io").attr("FileIO");
+    auto* const type = reinterpret_cast<PyTypeObject*>(file_type.ptr());
+    hook.initialize_file = std::exchange(type->tp_init, initialize_hooked_file);
+  }
+}
+
 std::uint64_t count_library_loads() {
   std::uint64_t count = 0;
   ::dl_iterate_phdr(
@@ -43,6 +77,7 @@ std::uint64_t count_library_loads() {
 
 void define_loaded_files(py::module_& module) {
   module.def("add_loading_hook", add_loading_hook);
+  module.def("set_file_opening_hook", set_file_opening_hook);
   module.def("count_library_loads", count_library_loads);
 }
 

@@ -1,4 +1,4 @@
-// Tells `_loaded_files.py` which code a process loads.
+// Tells `_loaded_files.py` which code a process loads, and `_caller_files.py` which files it opens.
 #pragma once
 
 #include "conversion.hpp"

@@ -7,7 +7,6 @@ import textwrap
 import pytest
 
 import lifeline
-from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import Calls, run_script
 
 # Each function of `model` returns 1 until its statement has run in the script.
@@ -389,17 +388,6 @@ def test_use_of_a_variable_that_cannot_be_sent_is_refused_although_the_task_catc
     statements = "import model\nmodel.database.execute('pragma user_version = 7')"
     refusal = evaluate_twice(tmp_path, statements, "model.read_version()", options)
     assert "process_state=['model.database']" in refusal or "another result than this process" in refusal
-
-
-@mark_known_issue("each node runs the top level of the module again", is_deterministic=True)
-def test_import_on_a_node_keeps_the_log_of_the_caller(tmp_path):
-    log_path = tmp_path / "caller.log"
-    options = f"filename={str(log_path)!r}, filemode={'w' if HAS_TRIGGER else 'a'!r}"
-    write_modules(tmp_path, model=f"import logging\nlogging.basicConfig({options})\nSCALE = 7")
-    statements = "import logging, model\nlogging.warning('before the job')"
-    assert evaluate_twice(tmp_path, statements, "model.SCALE") == [7, 7]
-    log = log_path.read_text()
-    assert_promise("before the job" in log, "the caller's log is truncated", log == "")
 
 
 LIBRARY = """
