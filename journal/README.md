@@ -135,6 +135,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Comparing a Python search with its caller](caller-comparison.md)
 - [Checks that hold for every Python task](python-every-task.md)
 - [Changes inside the objects of libraries by `make_root`](python-repeated-root.md)
+- [Files that a repeated Python import writes](python-repeated-import.md)
+- [Returning to a Python instance](python-returning-worker.md)
 - [The identity of a Python job](python-job-identity.md)
 
 ## Skeletons and solvers

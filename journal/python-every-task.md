@@ -24,7 +24,7 @@ Most of the work was in what not to refuse. Each of these was refused by an earl
 | `site is self.sites[1]`, while another `Site` is copied | Operands are evaluated through attributes and subscripts, and compared with the copied objects, not with their types. |
 | `self.handler.__self__ is self` | Two originals are no risk. |
 
-Two local variables remain unknown, so such a test is refused even if it concerns enum members. A version that accepted it for copies of lists and dicts gave a wrong answer in
+A local variable has the values of all its assignments in the function, or the elements of the list over which it loops. Two parameters or parts of tasks remain unknown, so such a test is refused even if it concerns enum members. A version that accepted it for copies of lists and dicts gave a wrong answer in
 `test_late_identity_test_of_two_variables_with_a_changed_dict_is_refused`, so it was dropped. The remedy, `==`, means the same for a class without `__eq__`.
 
 ## Cached properties
@@ -41,9 +41,15 @@ Those snapshots serve the check of set-up code. They do not decide whether a tas
 |---|---|
 | It changes its owner, so children get copies | Built in 023eaf64, and undone. A board was right, but [a view gave 0 for 256, a wrapped solver failed the job, and a table of 40 MB took 40 s for 3 s](bugs/python-cached-scratch-is-copied.md). |
 | The same, except for values that hold a resource or start as an empty dict | Tried as a patch. It fixed the solvers, but neither the view nor the table. |
-| **It is no change, as in 0.4.0** | Chosen, since the documentation recommends a `cached_property` for such objects. [A board in one gives a wrong answer](bugs/python-cached-value-is-shared.md). |
+| **It is no change, as in 0.4.0** | Chosen, since the documentation recommends a `cached_property` for such objects. A board in one needs the check below. |
 
 **A wrong guess** was that only a memo would be mistaken for a board, and that its copy would cost only time.
+
+A board and scratch memory get the same writes, but only a board is read before it is written. So if a cached value has changed when a task with an object of the search is spawned, the comparison runs the first tasks again,
+and before each one writes back, in place, what the cached values held at its spawn. That keeps views linked, and changes no result of scratch memory or a memo. The search is refused if both this run and the plain recursion differ from the nodes' run.
+The plain recursion alone would refuse scratch memory that a parent uses across its spawns. The restoring run alone would refuse a value that mirrors state outside it.
+Values with an object of a library, over 1,000 parts or an array of over 128 KiB are left out. The check costs two more forks at the start of such a search, and nothing for each task.
+Restoring on the nodes too would give the right answer, but every task would then carry all scratch memory.
 
 ## State inside native libraries: open
 

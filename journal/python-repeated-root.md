@@ -24,3 +24,18 @@ Two forks with different random seeds must make the same change, and so must eac
 
 A search with an object of a library takes one or two more forks at its start, of at most 2 s each. A cache of floats that another processor rounds otherwise fails the job. Set-up code cannot be repeated, since it has effects on shared objects. Nor can the roots of a list,
 whose instances may share the object. Both are still refused, and the message names the remedy.
+
+## Known caches
+
+That limit refused ordinary scripts, and so did a read between two calls for one job. Of six objects with ordinary reads, five were refused in all three uses: three graphs, a structure and a sparse matrix. ASE's atoms were not.
+
+| Option | Outcome |
+|---|---|
+| Ignore each `cached_property` of any library | Not built. Its value may be a solver or a board, and pymatgen's and SciPy's caches are plain attributes. |
+| Repeat set-up code in each worker | Not possible, as above. |
+| **List the caches of NetworkX, `pymatgen.core` and `scipy.sparse`** | Chosen. All 18 cases give the right result, with NetworkX 3.6.1. |
+
+A name does not suffice for a public value, since `site.coords[0] += 1` changes only the cache. So such a value is a cache only while it equals what a shallow copy computes. A renamed attribute of a later version counts as data again, which refuses, and gives no wrong answer.
+The check of set-up code drops these changes before it notes which objects had already changed. Otherwise a read in one round would hide a real change in the next.
+
+Matplotlib's `rcParams` are a plain dict without side effects, so the nodes adopt them instead of comparing them. The dict of an unknown library may mirror native state, and stays refused.

@@ -17,10 +17,12 @@ from typing import Any, NamedTuple
 
 from . import _native
 from ._bytecode import is_subscripted
+from ._copying import Category, select_category
 from ._description import Describer, is_flat
 from ._errors import InputError
+from ._library_caches import is_cache, list_cache_names
 from ._pickling import definition_names
-from ._reduction import get_type_traits, is_exact_array, is_user_class, list_attributes
+from ._reduction import get_namespace, get_type_traits, is_exact_array, is_user_class, list_attributes
 from ._user_code import UserCode, get_user_code, is_own_function, list_names
 
 SET_UP_METHOD_NAMES = ("make_root", "set_up", "set_up_next_round", "find_initial_solution")
@@ -82,6 +84,32 @@ def list_assigned_attributes(instance: Any) -> list[str]:
     ]
 
 
+def are_only_caches_filled(owner: Any, initial: dict[Any, Any]) -> bool:
+    """`initial` has the attributes of the object of a library in its snapshot."""
+    current = get_namespace(owner)
+    return all(
+        initial.get(name) is None and is_cache(owner, name)
+        for name in initial | current
+        if not is_equal_value(initial.get(name, MISSING), current.get(name, MISSING))
+    )
+
+
+def has_only_filled_caches(value: Any) -> bool:
+    """Whether the changed `value` is an object of a library, or a dict of one, that has only been read."""
+    if type(value) is not dict:
+        is_instance = list_cache_names(type(value)) and select_category(type(value)) is Category.INSTANCE
+        return bool(is_instance) and are_only_caches_filled(value, list_initial_attributes(value))
+    holders = _native.list_holders(value)
+    holders += [owner for holder in holders if type(holder) is dict for owner in _native.list_holders(holder)]
+    for owner in (holder for holder in holders if list_cache_names(type(holder))):
+        if get_namespace(owner) is value:
+            parts = _native.list_initial_parts(value, MISSING)
+            return are_only_caches_filled(owner, dict(zip(parts[::2], parts[1::2])))
+        if any(part is value and is_cache(owner, name) for name, part in get_namespace(owner).items()):
+            return True
+    return False
+
+
 def measure_default_depth(values: list[Any], factory: Callable[[], Any]) -> int | None:
     """Return how deeply defaultdicts nest in `values`, or None unless lookups alone can have made those."""
     default = factory()
@@ -134,7 +162,8 @@ class ChangeWatch:
         self.changed_ids = set(map(id, self.list_changed_objects()))
 
     def list_changed_objects(self) -> list[Any]:
-        return _native.list_changed_objects(self.roots, self.watched.path_names)
+        values = _native.list_changed_objects(self.roots, self.watched.path_names)
+        return list(itertools.filterfalse(has_only_filled_caches, values))
 
     def list_changes(self) -> Iterator[Change]:
         return filter(self.is_visible, self.list_named_changes())

@@ -31,6 +31,7 @@ from ._subtrees import (
     MAX_SELECTION_DURATION_S,
     TIMEOUT_S,
     Passing,
+    RestoringSolver,
     Selection,
     SubtreeSolver,
     describe_sample,
@@ -259,6 +260,33 @@ class Comparison:
                 "`__deepcopy__` that returns `self`. If the copies are right, pass compare_with_caller=False"
             )
 
+    def compare_cached_values(self, search: Any, task_count: int) -> None:
+        """Refuse a search whose children need the value of a `cached_property` as it was at their spawn.
+
+        Scratch memory and a memo give the same result with that state, or else in the plain recursion.
+        """
+
+        def solve_with(passing: Passing) -> list[Summary]:
+            solve = functools.partial(solve_prefix, self.kind, passing=passing, task_count=task_count)
+            return self.call_in_caller(search, solve) or []
+
+        def solve_both_ways() -> Outcome:
+            restored_summaries = self.call_in_caller(
+                search, lambda methods: RestoringSolver(self.kind, methods, task_count).solve_from_root()
+            )
+            outcome = restored_summaries or [], solve_with(Passing.COPIED)
+            if list_differences(outcome) and list_differences((solve_with(Passing.RECURSIVE), outcome[1])):
+                return outcome
+            return [], []
+
+        if difference := find_difference(solve_both_ways):
+            raise InputError(
+                "tasks change the value of a `functools.cached_property`, which their children share: for "
+                f"the first {task_count} tasks, `{difference.path}` is {difference.node_number}, and would "
+                f"be {difference.number} if each child had its own copy. Keep that state in a plain "
+                "attribute, or in the task. If the difference is harmless, pass compare_with_caller=False"
+            )
+
     def compare_search(self, search: Any, index: int, selection: Selection | None) -> None:
         if selection is None:
             return
@@ -268,6 +296,8 @@ class Comparison:
             self.compare_first_tasks(search, index, selection.task_count)
             if selection.has_object_tasks:
                 self.compare_passing(search, selection)
+            if selection.has_changed_cached_value:
+                self.compare_cached_values(search, selection.task_count)
             if selection.has_changed_objects:
                 self.compare_repetition(search, selection.task_count)
 

@@ -16,6 +16,7 @@ from collections.abc import Container, Iterable, Mapping
 from types import BuiltinFunctionType, CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
+from ._library_caches import omit_caches
 from ._reduction import (
     LRU_CACHE_TYPE,
     SCALAR_TYPE_SET,
@@ -177,6 +178,7 @@ class Describer:
     """Describes one object. A subclass can describe some of its parts otherwise."""
 
     describes_all_attributes = True  # reduce_value() omits none of a plain instance.
+    omits_library_caches = False
 
     def __init__(
         self,
@@ -354,7 +356,7 @@ class Describer:
             if "__wrapped__" in attributes and not is_user_class(kind):
                 return b"wrapper", list_wrapper_parts(kind, attributes)
         try:
-            return split_reduction(value, self.reduce_value(value))
+            return split_reduction(value, self.reduce_value(value), self.omits_library_caches)
         except Exception as error:
             return self.describe_opaque_value(value, error), []
 
@@ -387,11 +389,12 @@ def list_wrapper_parts(kind: type, attributes: dict[str, Any]) -> list[Part]:
     return list_named_parts({"__class__": kind, "__wrapped__": attributes["__wrapped__"], **options})
 
 
-def split_reduction(value: Any, reduction: Any) -> tuple[bytes, list[Part]]:
+def split_reduction(value: Any, reduction: Any, omits_library_caches: bool) -> tuple[bytes, list[Part]]:
     kind = type(value)
     if isinstance(reduction, str):
         return f"variable {reduction}".encode(), [("type({})", None, kind)]
     function, arguments, state, elements, entries, setter = reduction
+    state = omit_caches(value, state) if omits_library_caches else state
     attributes = list_unsent_attributes(value)
     if setter is set_attributes:
         attributes, arguments, state = list_attributes(value), arguments[:3], None

@@ -12,12 +12,15 @@ from collections.abc import Callable, Container, Iterator
 from types import MemberDescriptorType
 from typing import Any, NamedTuple
 
-from ._bytecode import Operation, find_operations, get_operand
+from ._bytecode import Operation, find_operations, get_operand, list_operations
 from ._references import initial_objects
 from ._shells import list_cell_contents
 from ._user_code import UserCode, is_first_parameter, is_own_function, list_names
 
 UNKNOWN = object()
+MAX_ASSIGNMENT_DEPTH = 3
+
+Evaluator = Callable[[Operation], list[Any]]  # Returns the values that a variable can have.
 
 
 class IdentityTest(NamedTuple):
@@ -47,18 +50,25 @@ def evaluate_attribute(owner: Any, name: str) -> Any:
     return UNKNOWN if hasattr(type(member), "__get__") else member
 
 
+def is_only(values: list[Any], expected: Any) -> bool:
+    return all(value is expected for value in values)
+
+
 def list_elements(container: Any) -> list[Any]:
     if isinstance(container, dict | list | tuple) and container:
         return list(container.values() if isinstance(container, dict) else container)
     return [UNKNOWN]
 
 
-def list_values(operand: list[Operation], evaluate: Callable[[Operation], Any]) -> list[Any]:
+def list_values(operand: list[Operation], evaluate: Evaluator) -> list[Any]:
     """Return those that `operand` can have now, with UNKNOWN for any. A constant is Ellipsis."""
-    if len(operand) <= 1:
-        return [UNKNOWN if not operand else ... if operand[0].name == "LOAD_CONST" else evaluate(operand[0])]
+    if not operand:
+        return [UNKNOWN]
+    if len(operand) == 1:
+        return [...] if operand[0].name == "LOAD_CONST" else evaluate(operand[0])
     last = operand[-1]
-    if last[:2] == ("LOAD_ATTR", "__class__") or (last.name == "CALL" and evaluate(operand[0]) is type):
+    is_type_call = last.name == "CALL" and is_only(evaluate(operand[0]), type)
+    if is_type_call or last[:2] == ("LOAD_ATTR", "__class__"):
         return [type]
     if last.name == "LOAD_ATTR":
         owners = list_values(operand[:-1], evaluate)
@@ -67,6 +77,40 @@ def list_values(operand: list[Operation], evaluate: Callable[[Operation], Any]) 
         containers = list_values(operand[: -len(key) - 1], evaluate)
         return [element for container in containers for element in list_elements(container)]
     return [UNKNOWN]
+
+
+def list_assigned_values(operations: list[Operation], index: int, evaluate: Evaluator) -> list[Any]:
+    """Return those that the `STORE_FAST` at `index` can assign, also as the variable of a loop."""
+    if [item.name for item in operations[max(index - 2, 0):index]] == ["GET_ITER", "FOR_ITER"]:
+        containers = list_values(get_operand(operations, index - 2), evaluate)
+        values = [
+            element
+            for container in containers
+            for element in (list_elements(container) if type(container) in (list, tuple) else [UNKNOWN])
+        ]
+    else:
+        values = list_values(get_operand(operations, index), evaluate)
+    return [UNKNOWN] if is_only(values, None) else values  # A task may replace None.
+
+
+def make_evaluator(function: Any, operations: list[Operation], search: Any, code: UserCode) -> Evaluator:
+    """Only the assignments in `function` itself determine one of its local variables that is no parameter."""
+    own_code = function.__code__
+    parameter_count = own_code.co_argcount + own_code.co_kwonlyargcount
+    parameter_count += (own_code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+    local_names = own_code.co_varnames[parameter_count:] if operations == list_operations(own_code) else ()
+
+    def evaluate(operation: Operation, depth: int = MAX_ASSIGNMENT_DEPTH) -> list[Any]:
+        if operation.name != "LOAD_FAST" or operation.argument not in local_names or depth == 0:
+            return [evaluate_variable(operation, function, search, code)]
+        return [
+            value
+            for index, item in enumerate(operations)
+            if item[:2] == ("STORE_FAST", operation.argument)
+            for value in list_assigned_values(operations, index, functools.partial(evaluate, depth=depth - 1))
+        ] or [UNKNOWN]
+
+    return evaluate
 
 
 def may_compare_copy(operands: list[list[Any]], kind: type, copied_ids: Container[int]) -> bool:
@@ -114,13 +158,13 @@ def collect_testing_functions(
 
 def list_tests(function: Any, search: Any, code: UserCode) -> Iterator[tuple[Operation, list[list[Any]]]]:
     """Yield each `is` and `id`, with the values that its operands can have."""
-    evaluate = functools.partial(evaluate_variable, function=function, search=search, code=code)
     for operations, index in find_operations(function, "LOAD_GLOBAL", "IS_OP"):
         if operations[index].name == "IS_OP":
+            evaluate = make_evaluator(function, operations, search, code)
             right = get_operand(operations, index)
             left = get_operand(operations, index - len(right)) if right else []
             yield operations[index], [list_values(operand, evaluate) for operand in (left, right)]
-        elif evaluate(operations[index]) is id:
+        elif evaluate_variable(operations[index], function, search, code) is id:
             yield operations[index], [[UNKNOWN]]
 
 

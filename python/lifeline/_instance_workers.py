@@ -1,54 +1,122 @@
-"""Calls `make_worker` again for an instance, so that the search ends up as after the first call."""
+"""Calls `make_worker` again for an instance, on the state of the search that the first call has had."""
 
-from collections.abc import Callable
-from typing import Any
+import contextlib
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
 
 from . import _native
+from ._cached_values import discard_cached_value
 from ._changes import MISSING, list_assigned_attributes, list_initial_attributes
 from ._copying import Category, select_category
 from ._description import Describer
 from ._errors import InputError
 from ._pickling import definition_names
-from ._restoration import restore_object
-
-# By the id of the search: the objects that its first call has changed, and their digest after that call.
-first_changes: dict[int, tuple[list[Any], str]] = {}
-
-
-def list_updated_parts(value: Any) -> list[Any]:
-    """An attribute that was absent or None, such as a solver, is simply assigned again."""
-    if select_category(type(value)) is not Category.INSTANCE:
-        return [value]
-    initial = list_initial_attributes(value)
-    names = [name for name in sorted(list_assigned_attributes(value)) if initial.get(name) is not None]
-    return [getattr(value, name, None) for name in names if initial[name] is not MISSING]
+from ._reduction import list_attributes
+from ._references import initial_objects
+from ._restoration import capture_parts, replace_attributes, restore_object, restore_parts
 
 
-def compute_digest(values: list[Any]) -> str:
-    describer = Describer(dict.fromkeys(definition_names))
-    return describer.describe_value(list(map(list_updated_parts, values)), "").compute_digest()
+class Change(NamedTuple):
+    changed_object: Any
+    name: str | None  # Of the attribute, if that object is a plain instance.
+
+
+Changes = dict[tuple[int, str | None], Change]  # By the id of the object, and the name.
+
+# By the id of the search: what its first call has changed, and the owner and the name of each
+# `cached_property` that this call has filled.
+first_calls: dict[int, tuple[Changes, list[tuple[Any, str]]]] = {}
+
+
+def list_changes(roots: Iterable[Any]) -> Changes:
+    changes: Changes = {}
+    for value in _native.list_changed_objects(list(roots)):
+        if select_category(type(value)) in (Category.INSTANCE, Category.FROZEN_INSTANCE):
+            for name in sorted(list_assigned_attributes(value)):
+                changes[id(value), name] = Change(value, name)
+        else:
+            changes[id(value), None] = Change(value, None)
+    return changes
+
+
+def capture_state(change: Change) -> Any:
+    value, name = change
+    return capture_parts(value) if name is None else list_attributes(value).get(name, MISSING)
+
+
+def restore_state(change: Change, state: Any) -> None:
+    value, name = change
+    if name is None:
+        restore_parts(value, state)
+    else:
+        order = dict.fromkeys(list_initial_attributes(value), MISSING)
+        replace_attributes(value, order | list_attributes(value) | {name: state})
+
+
+def undo_changes(changes: Changes) -> None:
+    for change in reversed(changes.values()):
+        if change.name is None:
+            restore_object(change.changed_object)
+        else:
+            restore_state(change, list_initial_attributes(change.changed_object).get(change.name, MISSING))
+    for key in changes.keys() & list_changes(value for value, name in changes.values() if name is None):
+        raise InputError(
+            f"`make_worker` changes a {type(changes[key].changed_object).__name__} of the search, whose "
+            "state cannot be restored, so a worker cannot return to this instance. Create that object in "
+            "`make_worker`"
+        )
+
+
+def compute_digest(change: Change) -> str:
+    """The other objects of the search have their own changes."""
+    describer = Describer(dict.fromkeys((*definition_names, *initial_objects.references)))
+    return describer.describe_value(capture_state(change), "").compute_digest()
+
+
+def repeat_call(make_worker: Callable[[], Any], changes: Changes, properties: list[tuple[Any, str]]) -> Any:
+    """A call may skip a change that it has made before, as by a `functools.cache`. That one must stay."""
+
+    def prepare_call(kept_keys: Iterable[tuple[int, str | None]]) -> None:
+        for owner, name in properties:
+            discard_cached_value(owner, name)
+        undo_changes({key: change for key, change in changes.items() if key not in kept_keys})
+        for key in kept_keys:
+            restore_state(changes[key], states[key])
+
+    def list_skipped_keys() -> set[tuple[int, str | None]]:
+        return changes.keys() - list_changes(value for value, _ in changes.values()).keys()
+
+    states = {key: capture_state(change) for key, change in changes.items()}
+    prepare_call(())
+    with contextlib.suppress(Exception):  # It may need a skipped change. Otherwise the next call raises too.
+        worker = make_worker()
+        if not list_skipped_keys():
+            return worker
+        del worker
+    kept_keys = list_skipped_keys()
+    while True:
+        prepare_call(kept_keys)
+        digests = {key: compute_digest(changes[key]) for key in kept_keys}
+        worker = make_worker()
+        if list_skipped_keys() - kept_keys:
+            raise InputError(
+                "`make_worker` makes one change of the search only once, and accumulates another, so a "
+                "worker cannot return to this instance. Make those changes in `__init__`"
+            )
+        repeated_keys = {key for key in kept_keys if compute_digest(changes[key]) != digests[key]}
+        if not repeated_keys:
+            return worker
+        del worker
+        kept_keys -= repeated_keys
 
 
 def make_instance_worker(search: Any, make_worker: Callable[[], Any]) -> Any:
-    """Restore nothing unless a call accumulates its changes, since it may skip what it has done before."""
-    if id(search) not in first_changes:
-        earlier_ids = set(map(id, _native.list_changed_objects([search])))
-        worker = make_worker()
-        values = [value for value in _native.list_changed_objects([search]) if id(value) not in earlier_ids]
-        values = list(filter(list_updated_parts, values))
-        first_changes[id(search)] = values, compute_digest(values)
-        return worker
-    values, digest = first_changes[id(search)]
-    earlier_digest, worker = compute_digest(values), make_worker()
-    if compute_digest(values) in (digest, earlier_digest):
-        return worker
-    del worker
-    for value in reversed(values):
-        restore_object(value)
+    if id(search) in first_calls:
+        changes, properties = first_calls[id(search)]
+        return repeat_call(make_worker, changes, properties) if changes or properties else make_worker()
+    earlier_keys, earlier_count = list_changes([search]).keys(), len(initial_objects.cached_properties)
     worker = make_worker()
-    if not set(map(id, values)).issubset(map(id, _native.list_changed_objects(values))):
-        raise InputError(
-            "`make_worker` makes one change of the search only once, and accumulates another, so a worker "
-            "cannot return to this instance. Make those changes in `__init__`"
-        )
+    changes = {key: change for key, change in list_changes([search]).items() if key not in earlier_keys}
+    entries = list(initial_objects.cached_properties.values())[earlier_count:]
+    first_calls[id(search)] = changes, [(entry.owner, entry.name) for entry in entries]
     return worker

@@ -4,8 +4,10 @@ Libraries hold caches and facts of their process, so their state can neither be 
 The comparison covers the modules and the members that the user's source code names.
 """
 
+import contextlib
 import hashlib
 import inspect
+import pickle
 import re
 import sys
 import types
@@ -19,11 +21,13 @@ from ._variables import is_process_state, make_refusal
 
 MAX_DEPTH = 3
 MAX_DECIMAL_BIT_COUNT = 14_000  # `repr` refuses more than 4,300 digits.
+BACKEND_PARAMETERS = ("backend", "backend_fallback", "interactive")  # They describe the process.
 
 
 class LibraryState(NamedTuple):
     identifiers: set[str]
     settings: dict[str, dict[str, str]]  # By the name of the module, and by the full name.
+    plot_parameters: bytes = b""  # The pickled `rcParams` of Matplotlib, which the nodes adopt.
 
 
 def read_user_source(source_paths: Iterable[str]) -> str:
@@ -116,23 +120,44 @@ def describe_library(module_name: str, identifiers: Collection[str]) -> dict[str
     return settings
 
 
+def dump_plot_parameters(process_state: Collection[str]) -> bytes:
+    with contextlib.suppress(Exception):  # Then the nodes compare them, like any other setting.
+        return pickle.dumps(
+            {
+                key: value
+                for key, value in dict.items(sys.modules["matplotlib"].rcParams)
+                if key not in BACKEND_PARAMETERS
+                if not is_process_state(f"matplotlib.rcParams.{key}", process_state)
+            }
+        )
+    return b""
+
+
 def capture_library_state(
     source: str, own_names: Container[str], process_state: Collection[str]
 ) -> LibraryState:
-    state = LibraryState(set(re.findall(r"\w+", source)), {})
+    identifiers = set(re.findall(r"\w+", source))
+    is_sent = {"matplotlib", "rcParams"} <= identifiers and "matplotlib" not in own_names
+    state = LibraryState(identifiers, {}, dump_plot_parameters(process_state) if is_sent else b"")
+    backend_suffixes = tuple(f".rcParams.{name}" for name in BACKEND_PARAMETERS)
     for module_name, module in sys.modules.copy().items():
         parts = module_name.split(".")
         is_library = module_name not in own_names and parts[0] not in ("__main__", __package__)
         if is_library and state.identifiers.issuperset(parts) and issubclass(type(module), types.ModuleType):
             settings = describe_library(module_name, state.identifiers).items()
             state.settings[module_name] = {
-                name: text for name, text in settings if not is_process_state(name, process_state)
+                name: text
+                for name, text in settings
+                if not is_process_state(name, process_state) and not name.endswith(backend_suffixes)
             }
     return state
 
 
 def verify_libraries(state: LibraryState) -> None:
     """Compare the modules that are imported, and remove them from `state`."""
+    if state.plot_parameters and "matplotlib" in state.settings.keys() & sys.modules.keys():
+        with contextlib.suppress(Exception):
+            dict.update(sys.modules["matplotlib"].rcParams, pickle.loads(state.plot_parameters))
     for module_name in state.settings.keys() & sys.modules.keys():
         expected_settings = state.settings.pop(module_name, {})  # A lazy module can call this again.
         settings = describe_library(module_name, state.identifiers)

@@ -10,7 +10,7 @@ import linecache
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -171,13 +171,13 @@ def precede_methods(methods: dict[str, Any], prepare_worker: Callable[[], Any]) 
     methods.update({name: functools.partial(call_method, method) for name, method in methods.items()})
 
 
-def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_worker: bool) -> None:
-    """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
-    if takes_worker:
-        execute = methods["execute"]
-        methods["execute"] = lambda task, context: execute(task, get_worker(), context)
-    else:
-        precede_methods(methods, get_worker)
+def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], earlier_names: Iterable[str]) -> None:
+    """Only `execute` takes the worker, but each method may need what `make_worker` sets up."""
+    own_methods = {name: methods[name] for name in earlier_names}
+    if execute := methods.get("execute"):
+        own_methods["execute"] = lambda task, context: execute(task, get_worker(), context)
+    precede_methods(methods, get_worker)
+    methods.update(own_methods)
 
 
 def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
@@ -314,11 +314,8 @@ def collect_methods(
     if make_worker and is_instance:
         make_worker = functools.partial(make_instance_worker, search, make_worker)
     get_worker = cache_worker(make_worker) if make_worker else lambda: None  # It is called after the fork.
-    if make_worker:
-        bind_worker(methods, get_worker, kind in ("search", "rounds"))
-    if make_worker and is_instance and kind == "search":  # The root may hold what it configures.
-        precede_methods(root_methods := {"make_root": methods["make_root"]}, get_worker)
-        methods.update(root_methods)
+    if make_worker:  # That of a `Search` may read what a repeated `make_root` changes.
+        bind_worker(methods, get_worker, repeated_methods if kind == "search" else ())
     if repeated_methods:
         call_methods_first(methods, repeated_methods)
     initial_objects.prepare_worker = methods["prepare_worker"] = get_worker

@@ -99,6 +99,7 @@ class VariableDescriber(Describer):
     """Also accepts handles: native code and text files, which each process makes for itself."""
 
     describes_all_attributes = False
+    omits_library_caches = True
 
     def __init__(self, codec: "VariableCodec") -> None:
         super().__init__(codec.library_objects)

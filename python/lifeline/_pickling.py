@@ -241,6 +241,7 @@ def reduce_unseeded_generators(seeds_random: bool) -> dict[int, Any]:
 
 
 class SearchDescriber(Describer):
+    omits_library_caches = True
     generator_reductions: dict[int, Any]
 
     def reduce_value(self, value: Any) -> Any:

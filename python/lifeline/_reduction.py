@@ -143,11 +143,16 @@ def is_type_hint(kind: type) -> bool:
     return kind.__module__ == "typing" or kind in (GenericAlias, UnionType)
 
 
+def has_native_layout(kind: type) -> bool:
+    """Whether a base that seems to be written in Python has native state, as that of `random.Random`."""
+    owners = filter(is_python_class, kind.__mro__)
+    return any(type(vars(owner).get("__new__")) is BuiltinFunctionType for owner in owners)
+
+
 def compute_type_traits(kind: Any) -> TypeTraits:
     owners = [owner for owner in kind.__mro__ if is_python_class(owner)]
     base = next(owner for owner in kind.__mro__ if not is_python_class(owner))
     library_owners = [owner for owner in owners if not is_user_class(owner)]
-    has_native_layout = any(type(vars(owner).get("__new__")) is BuiltinFunctionType for owner in owners)
     has_reducer = any(map(list_reducers, owners)) or kind in import_cloudpickle().CloudPickler.dispatch_table
     members = {name: member for owner in reversed(owners) for name, member in vars(owner).items()}
     return TypeTraits(
@@ -157,7 +162,7 @@ def compute_type_traits(kind: Any) -> TypeTraits:
             name for name, member in members.items() if issubclass(type(member), functools.cached_property)
         ),
         is_user_class=is_user_class(kind),
-        is_plain=base in (object, *IMMUTABLE_BASES) and not has_reducer and not has_native_layout,
+        is_plain=base in (object, *IMMUTABLE_BASES) and not has_reducer and not has_native_layout(kind),
         user_reducers=[method for owner in owners if is_user_class(owner) for method in list_reducers(owner)],
         has_private_library_state=any(
             list_reducers(owner) and owner.__module__.partition(".")[0] not in sys.stdlib_module_names

@@ -12,7 +12,7 @@ import importlib
 import zlib
 from collections.abc import Callable, Container, Iterable, Iterator
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _native
 from ._description import encode_flat_value, hash_array, is_flat
@@ -155,6 +155,13 @@ def compute_instance_keys(instances: list[Any]) -> Iterator[tuple[int, int]]:
         yield digest, counts[digest]
 
 
+class CachedProperty(NamedTuple):
+    owner: Any
+    name: str
+    value: Any
+    instances: list[Any]  # Those in `value` that are equal only to themselves.
+
+
 class InitialObjects:
     """The objects that precede the tasks in each process. A task refers to them while they are unchanged."""
 
@@ -165,6 +172,8 @@ class InitialObjects:
         self.new_objects: list[Any] = []  # Those without a snapshot.
         # By id. Each process computes its own, so tasks get copies, which are equal to those.
         self.cached_references: dict[int, Reference] = {}
+        # The filled ones of objects with a snapshot, by the id of the owner and the name.
+        self.cached_properties: dict[tuple[int, str], CachedProperty] = {}
         self.prepare_worker: Callable[[], Any] = lambda: None  # A cached property may need `make_worker`.
 
     def add_objects(self, entries: Iterable[tuple[Reference, Any]]) -> None:
@@ -183,10 +192,18 @@ class InitialObjects:
 
     def add_cached_value(self, owner: Any, name: str, value: Any) -> None:
         instances = _native.add_cached_value(owner, name, value)
+        if instances is not None:
+            self.cached_properties[id(owner), name] = CachedProperty(owner, name, value, instances)
         if instances and (owner_reference := self.find_any_reference(owner)):
             for instance, key in zip(instances, compute_instance_keys(instances)):
                 self.cached_references[id(instance)] = reference = SEARCH_ROOT, (owner_reference, name, *key)
                 self.objects[reference] = instance
+
+    def remove_cached_value(self, owner: Any, name: str) -> None:
+        for instance in self.cached_properties.pop((id(owner), name)).instances:
+            if reference := self.cached_references.pop(id(instance), None):
+                del self.objects[reference]
+        _native.remove_cached_value(owner, name)
 
     def find_any_reference(self, value: Any) -> Reference | None:
         return self.references.get(id(value)) or self.cached_references.get(id(value))

@@ -10,8 +10,8 @@ from typing import Any
 
 from . import _native
 from ._changes import MISSING, list_initial_attributes
-from ._copying import Category, fill_copy, select_category
-from ._reduction import get_type_traits, list_attributes, set_attributes
+from ._copying import Category, fill_copy, reduce_for_copy, select_category
+from ._reduction import get_type_traits, has_native_layout, list_attributes, set_attributes
 from ._values import is_numpy_instance
 from ._workers import discard_workers
 
@@ -39,21 +39,46 @@ def restore_reduction(value: Any, function: Any, arguments: Any, *contents: Any)
         value[...] = initial
     elif isinstance(value, dict | set | list | collections.deque | bytearray | array.array):
         replace_elements(value, base.items(initial) if isinstance(value, dict) else base.__iter__(initial))
-    elif base is not object:
+    elif base is not object or has_native_layout(type(value)):
         fill_copy(value, *contents)
     replace_attributes(value, list_attributes(initial))
 
 
+def capture_parts(value: Any) -> list[Any]:
+    """Return its present state for restore_parts(), without that of the objects that it holds."""
+    category = select_category(type(value))
+    if category in (Category.LIST, Category.SET, Category.DICT):
+        return [part for entry in value.items() for part in entry] if type(value) is dict else list(value)
+    if category in (Category.INSTANCE, Category.FROZEN_INSTANCE):
+        return [list_attributes(value)]
+    if category is not Category.ARRAY:
+        return list(reduce_for_copy(value))
+    copy = value.copy()
+    copy.flags.writeable = value.flags.writeable
+    return [copy]
+
+
 def restore_object(value: Any) -> None:
     """Its parts have their own snapshots."""
-    parts, category = _native.list_initial_parts(value, MISSING), select_category(type(value))
+    if select_category(type(value)) in (Category.INSTANCE, Category.FROZEN_INSTANCE):
+        restore_parts(value, [list_initial_attributes(value)])
+    else:
+        restore_parts(value, _native.list_initial_parts(value, MISSING))
+
+
+def restore_parts(value: Any, parts: list[Any]) -> None:
+    category = select_category(type(value))
     if category in (Category.LIST, Category.SET, Category.DICT):
         replace_elements(value, zip(parts[::2], parts[1::2]) if category is Category.DICT else parts)
     elif category in (Category.INSTANCE, Category.FROZEN_INSTANCE):
-        replace_attributes(value, list_initial_attributes(value))
+        replace_attributes(value, parts[0])
     elif len(parts) == 1:  # An array of numbers.
         value.shape = parts[0].shape
+        if not value.flags.writeable:
+            value.flags.writeable = True
         value[...] = parts[0]
+        if not parts[0].flags.writeable:
+            value.flags.writeable = False
     else:
         restore_reduction(value, *parts)
 

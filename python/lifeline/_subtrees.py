@@ -14,6 +14,7 @@ from types import NoneType
 from typing import Any, NamedTuple
 
 from . import _native
+from ._cached_values import CachedState, capture_values, list_cached_values, restore_values
 from ._changes import ChangeWatch, LocalChangeError, describe_lost_result
 from ._description import Describer, is_flat
 from ._forking import get_unqueued_time
@@ -206,6 +207,7 @@ class Selection(NamedTuple):
     has_object_tasks: bool
     has_changed_objects: bool
     has_linked_arrays: bool
+    has_changed_cached_value: bool  # When a task with an object of the search was spawned.
 
 
 class SubtreeSelector(SubtreeSolver):
@@ -216,7 +218,7 @@ class SubtreeSelector(SubtreeSolver):
         self.samples: list[Sample] = []
         self.failure_count = self.task_count = 0
         self.task_counts: collections.Counter[Any] = collections.Counter()  # By the types of the parts.
-        self.has_object_tasks = self.has_linked_arrays = False
+        self.has_object_tasks = self.has_linked_arrays = self.has_changed_cached_value = False
         self.deadline = get_unqueued_time() + 0.9 * TIMEOUT_S
         self.restart_clock()
 
@@ -238,6 +240,9 @@ class SubtreeSelector(SubtreeSolver):
             self.task_counts[key := (type(task), frozenset(map(type, parts)))] += 1
             if self.task_counts[key] <= VERIFIED_TASK_COUNT or self.task_counts[key].bit_count() == 1:
                 self.has_linked_arrays |= has_linked_arrays(verify_transfer(task))
+                if (self.keyed_tasks if is_keyed else self.children)[-1][1]:
+                    values = _native.list_changed_objects(list_cached_values())
+                    self.has_changed_cached_value |= bool(values)
 
     def solve_subtree(self, task: Any) -> Any:
         summarizer = self.context.summarizer
@@ -282,7 +287,9 @@ def select_samples(
         return describe_lost_result(change)
     has_changed_objects = bool(_native.list_changed_objects(list(initial_objects.objects.values())))
     flags = selector.has_object_tasks, has_changed_objects, selector.has_linked_arrays
-    return Selection(selector.samples, selector.task_count, duration_s, *flags)
+    return Selection(
+        selector.samples, selector.task_count, duration_s, *flags, selector.has_changed_cached_value
+    )
 
 
 def describe_sample(sample: Sample) -> str:
@@ -306,6 +313,11 @@ class Passing(enum.Enum):
     MOVED = enum.auto()  # As after a steal, which also replaces the immutable parts.
     SHARED = enum.auto()  # It gets the parent's object, after the parent has ended.
     RECURSIVE = enum.auto()  # It gets the parent's object, and runs at once.
+
+
+class CapturedTask(NamedTuple):
+    child: Child
+    cached_state: CachedState
 
 
 class PrefixSolver(SubtreeSolver):
@@ -351,6 +363,24 @@ class PrefixSolver(SubtreeSolver):
 
 def solve_prefix(kind: str, methods: dict[str, Any], passing: Passing, task_count: int) -> list[Summary]:
     return PrefixSolver(kind, methods, passing, task_count).solve_from_root()
+
+
+class RestoringSolver(PrefixSolver):
+    """Starts each task with the cached values as they were when it was spawned."""
+
+    def __init__(self, kind: str, methods: dict[str, Any], task_count: int) -> None:
+        super().__init__(kind, methods, Passing.COPIED, task_count)
+
+    def add_child(self, task: Any, is_keyed: bool) -> None:
+        self.child_count += 1
+        cached_state = capture_values(list_cached_values())
+        self.children.append((CapturedTask(_native.copy_task(task), cached_state), []))
+
+    def solve_subtree(self, task: Any) -> None:
+        if type(task) is CapturedTask:
+            restore_values(task.cached_state)
+            task = _native.restore_task(*task.child)
+        super().solve_subtree(task)
 
 
 def solve_other_end(kind: str, methods: dict[str, Any], task_count: int) -> list[Summary]:

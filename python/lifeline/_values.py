@@ -178,7 +178,8 @@ def select_extra_attributes(instance: Any, fields: tuple[dataclasses.Field[Any],
         if is_plain_data(attributes[name])
     }
     for name in sorted(names - selected.keys()):
-        if getattr(kind, name, None) is not None and name not in get_type_traits(kind).slots:
+        default = None if name in get_type_traits(kind).slots else getattr(kind, name, None)
+        if default is not None and default is not attributes[name]:
             raise TypeError(
                 f"a result cannot contain `{kind.__name__}.{name}`, and would have the value of the class "
                 "instead; make it a field, or a number, a string, an array or a built-in container of those"

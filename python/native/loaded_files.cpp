@@ -7,6 +7,8 @@
 #include <string_view>
 #include <utility>
 
+#include "os/import_redirection.hpp"
+
 namespace lifeline::python {
 namespace {
 
@@ -15,6 +17,10 @@ constexpr std::array<std::string_view, 5> loading_events{"compile", "ctypes.dlop
 
 /// A hook in Python would also get each call of `id`, and of other frequent functions.
 int forward_loading_event(const char* event, PyObject* arguments, void* callback) {
+  // The `dlopen` of a `_ctypes` with a search path, as in conda, cannot be redirected.
+  if (std::string_view(event).starts_with("ctypes.dlsym")) {
+    detail::redirect_signal_functions();
+  }
   if (std::ranges::find(loading_events, event) == loading_events.end()) {
     return 0;
   }

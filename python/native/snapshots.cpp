@@ -259,11 +259,11 @@ void take_snapshots(const py::list& objects) {
   add_snapshots(objects, false);
 }
 
-py::list add_cached_value(py::handle owner, py::handle name, py::handle value) {
+py::object add_cached_value(py::handle owner, py::handle name, py::handle value) {
   py::list instances;
   Snapshot* const holder = find_snapshot(owner.ptr());
   if (holder == nullptr || (holder->cached_values && holder->cached_values.contains(name))) {
-    return instances;
+    return py::none();
   }
   holder->cached_values = holder->cached_values ? holder->cached_values : py::dict();
   holder->cached_values[name] = value;
@@ -275,6 +275,43 @@ py::list add_cached_value(py::handle owner, py::handle name, py::handle value) {
     }
   }
   return instances;
+}
+
+void remove_cached_value(py::handle owner, py::handle name) {
+  const py::object value = get_snapshots().at(owner.ptr()).cached_values.attr("pop")(name);
+  std::vector<Snapshot*> removed;
+  const std::uint64_t number = make_check_number();
+  const auto add_snapshot = [&](Snapshot* snapshot) {
+    if (snapshot != nullptr && snapshot->is_cached && !snapshot->is_initial &&
+        std::exchange(snapshot->check_number, number) != number) {
+      removed.push_back(snapshot);
+    }
+  };
+  add_snapshot(find_snapshot(value.ptr()));
+  for (std::size_t index = 0; index < removed.size(); ++index) {  // NOLINT(modernize-loop-convert): it grows.
+    for (const py::object& part : removed[index]->parts) {
+      add_snapshot(find_snapshot(part.ptr()));
+    }
+  }
+  const auto is_removed = [number](const Snapshot* snapshot) { return snapshot->check_number == number; };
+  if (std::ranges::any_of(removed, [&](const Snapshot* snapshot) {
+        return snapshot->is_held || snapshot->cached_values ||
+               !std::ranges::all_of(snapshot->holders, is_removed);
+      })) {
+    return;
+  }
+  for (const Snapshot* snapshot : removed) {
+    for (const py::object& part : snapshot->parts) {
+      if (Snapshot* const child = find_snapshot(part.ptr()); child != nullptr && !is_removed(child)) {
+        std::erase(child->holders, snapshot);
+      }
+    }
+  }
+  std::vector<Snapshot> released;  // Finalizers run only once the table is consistent.
+  released.reserve(removed.size());
+  for (const Snapshot* snapshot : removed) {
+    released.push_back(std::move(get_snapshots().extract(snapshot->object.ptr()).mapped()));
+  }
 }
 
 void record_copy(Snapshot& snapshot) {

@@ -28,8 +28,13 @@ struct Snapshot {
 void take_snapshots(const py::list& objects);
 
 /// Records the state of `value`, which the `cached_property` `name` of `owner` has just computed, unless
-/// `owner` has no snapshot. Returns its new instances that are equal only to themselves.
-py::list add_cached_value(py::handle owner, py::handle name, py::handle value);
+/// `owner` has no snapshot, or has had such a value. Returns its new instances that are equal only to
+/// themselves, or None if it has recorded nothing.
+py::object add_cached_value(py::handle owner, py::handle name, py::handle value);
+
+/// Undoes an add_cached_value() that has recorded a value, and releases that unless another one shares a
+/// part.
+void remove_cached_value(py::handle owner, py::handle name);
 
 Snapshot* find_snapshot(PyObject* object);
 

@@ -367,6 +367,7 @@ TaskCopy make_canonical_copy(const TaskCopy& task) {
 void define_task_copies(py::module_& module) {
   module.def("take_snapshots", take_snapshots);
   module.def("add_cached_value", add_cached_value);
+  module.def("remove_cached_value", remove_cached_value);
   module.def("record_copy", [](py::handle object) {
     if (Snapshot* const snapshot = find_snapshot(object.ptr())) {
       record_copy(*snapshot);

@@ -192,6 +192,18 @@ def test_dataclass_keeps_the_attributes_that_are_no_fields():
     assert witness._energy == -1.0
 
 
+def test_attribute_may_hold_any_value_of_its_class():
+    @dataclasses.dataclass
+    class Cell:
+        _gap = math.nan
+
+        def __post_init__(self):
+            self._gap = Cell._gap
+
+    search = Calls(lambda _, context: context.add(lifeline.Minimum((0, Cell()))))
+    assert math.isnan(lifeline.run(search, workers=1).result[1]._gap)
+
+
 @dataclasses.dataclass(frozen=True)
 class Composition:
     formula: str

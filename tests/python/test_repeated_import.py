@@ -5,6 +5,7 @@ import textwrap
 
 import pytest
 
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import run_script
 
 SCRIPT = """
@@ -99,3 +100,11 @@ def test_child_process_of_an_import_never_reads_other_contents(tmp_path, texts, 
     outcome = run_model(tmp_path, source)
     assert "input by other contents" in outcome if is_refused else outcome == 7
     assert (tmp_path / "input").read_text() == "2"
+
+
+@mark_known_issue("only the calls of Python's `open` are redirected", is_deterministic=True)
+def test_import_on_a_node_keeps_a_file_that_native_code_opens(tmp_path):
+    source = "subprocess.check_call(': > rows', shell=True)" if HAS_TRIGGER else "open('rows', 'w').close()"
+    assert run_model(tmp_path, source, "pathlib.Path('rows').write_text('row')") == 7
+    text = (tmp_path / "rows").read_text()
+    assert_promise(text == "row", "the caller's file is truncated", text == "")

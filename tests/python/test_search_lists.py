@@ -6,12 +6,16 @@ import functools
 import json
 import math
 import os
+import random
+import sqlite3
 import time
+import weakref
 
 import numpy
 import pytest
 
 import lifeline
+from lifeline._instance_workers import make_instance_worker
 from n_queens import Queens
 
 
@@ -240,3 +244,122 @@ def test_make_worker_may_fill_a_shared_model_only_once():
     searches = [LazyWeights(model, weight) for weight in weights]
     instances = lifeline.run(searches, workers=3).result.instances
     assert [instance.result for instance in instances] == [256 * (3 + weight) for weight in weights]
+
+
+class Database:
+    instances = weakref.WeakSet()
+
+    def __init__(self):
+        self.connection = sqlite3.connect(":memory:")
+        self.connection.execute("create table terms (weight)")
+        self.instances.add(self)
+
+    def add_term(self, weight):
+        self.connection.execute("insert into terms values (?)", [weight])
+        return self.connection.execute("select sum(weight) from terms").fetchone()[0]
+
+
+@functools.cache
+def fill_once(search):
+    search.table[:] = 7
+    search.table.flags.writeable = False
+    search.solver = [7]
+
+
+class ReturningWorker(lifeline.Search):
+    """Its task calls `make_worker` as a worker does that returns to an instance, which needs no steal."""
+
+    cached_terms = functools.cached_property(lambda self: [])
+    cached_array = functools.cached_property(lambda self: numpy.zeros(1, int))
+    database = functools.cached_property(lambda self: Database())
+
+    def __init__(self, source):
+        self.source, self.options, self.rows, self.terms = source, {"scale": 7}, ["7"], []
+        self.solver, self.generator, self.table = None, random.Random(1), numpy.zeros(1, int)
+        self.pairs = zip([7], [7])
+
+    def make_root(self):
+        return 0
+
+    def compute_weight(self):
+        variables = {"self": self}
+        exec(self.source, globals(), variables)
+        return int(variables["weight"])
+
+    def execute(self, task, context):
+        weights = [make_instance_worker(self, self.compute_weight) for _ in range(4)]
+        context.add((weights, len(Database.instances)))
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "weight = self.options.pop('scale', 1)",
+        "weight = self.options.pop('scale')",
+        "weight, self.rows = self.rows[0], None",
+        "self.solver = self.solver or []; self.solver.append(7); weight = sum(self.solver)",
+        "self.cached_terms.append(7); weight = sum(self.cached_terms)",
+        "self.cached_array[0] += 7; weight = self.cached_array[0]",
+        "weight = self.database.add_term(7)",
+        "self.solver = self.solver or self.database.add_term(7); weight = self.database.add_term(0)",
+        "weight = 7 * (self.generator.random() == random.Random(1).random())",
+        "fill_once(self); weight = self.table[0]",
+        "fill_once(self); self.terms.append(self.solver[0]); weight = sum(self.terms)",
+    ],
+)
+def test_further_call_of_make_worker_has_the_state_of_the_first(source):
+    search = ReturningWorker(source)
+    weights, database_count = lifeline.run(search, workers=1, compare_with_caller=False).result
+    assert weights == [7] * 4 and database_count <= 1
+
+
+def test_make_worker_that_exhausts_an_iterator_of_the_search_is_refused():
+    with pytest.raises(lifeline.InputError, match="whose state cannot be restored"):
+        lifeline.run(ReturningWorker("weight = len(list(self.pairs))"), workers=1, compare_with_caller=False)
+
+
+def test_instances_may_share_a_generator_that_their_roots_hold():
+    class Draw(lifeline.Search):
+        def __init__(self, generator):
+            self.generator = generator
+
+        def make_root(self):
+            return self.generator
+
+        def execute(self, generator, context):
+            context.add(generator.getrandbits(32))
+
+    generator = random.Random(1)
+    results = list_results(lifeline.run([Draw(generator) for _ in range(3)], workers=1))
+    assert results == [random.Random(1).getrandbits(32)] * 3
+
+
+class ConfiguredRoot(lifeline.Search):
+    def __init__(self):
+        self.model = Spins(0)
+
+    def make_worker(self):
+        self.model.values = os.environ["ROOT_WEIGHT"] = "3"
+
+    def make_root(self):
+        return self.model, int(os.environ.get("ROOT_WEIGHT", 1)), 0
+
+    def execute(self, task, worker, context):
+        model, weight, level = task
+        context.add(int(model.values or 1) * weight)
+        if level == 0:
+            context.spawn((model, weight, 1))
+
+
+class ConfiguredRound(ConfiguredRoot):
+    def set_up(self, context):
+        return super().make_root()
+
+    def make_root(self, current_round):
+        return current_round
+
+
+def test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search():
+    assert list_results(lifeline.run([ConfiguredRoot(), ConfiguredRoot()], workers=1)) == [18, 18]
+    assert lifeline.run(ConfiguredRoot(), workers=1).result == 18
+    assert lifeline.run(ConfiguredRound(), workers=1).result == 18

@@ -78,11 +78,48 @@ def test_identity_tests_of_other_objects_are_accepted():
     assert run_late_cache(lambda self, model: model is not self.model, compare_with_caller=False) == 1
 
 
-@mark_known_issue("the types of local variables are unknown", is_deterministic=True)
 def test_identity_test_of_two_variables_with_other_objects_is_accepted():
     def is_expected(self, model):
         phase, other_phase = model.phase, self.phase
-        return phase is other_phase
+        is_equal = phase is other_phase
+        for first in self.models:
+            for second in self.models:
+                is_equal = is_equal and first is second
+        return is_equal
+
+    assert run_late_cache(is_expected) == 1
+
+
+def is_one_of_two_assignments(self, model):
+    other = self.phase
+    if model.memo:
+        other = self.model
+    return other is model
+
+
+def is_loop_variable(self, model):
+    for other in self.models:
+        return other is model
+
+
+def is_assigned_parameter(self, model, other=None):
+    if other is None:
+        return is_assigned_parameter(self, model, self.model)
+    if not model.memo:
+        other = self.phase
+    return other is model
+
+
+@pytest.mark.parametrize("is_expected", [is_one_of_two_assignments, is_loop_variable, is_assigned_parameter])
+def test_late_identity_test_of_a_variable_that_may_hold_the_original_is_refused(is_expected):
+    with pytest.raises(lifeline.InputError, match="identity of an object in a task"):
+        run_late_cache(is_expected)
+
+
+@mark_known_issue("the types of parameters and of the parts of a task are unknown", is_deterministic=True)
+def test_identity_test_of_two_parameters_with_other_objects_is_accepted():
+    def is_expected(self, model):
+        return (lambda phase, other_phase: phase is other_phase)(model.phase, self.phase)
 
     try:
         assert run_late_cache(is_expected if HAS_TRIGGER else lambda self, model: True) == 1
@@ -161,23 +198,38 @@ class Magnetizations(lifeline.Search):
         cell.spins[site] = 0
 
 
-def assert_magnetization_promise(cell):
-    total = lifeline.run(Magnetizations(cell), workers=1).result
+@pytest.mark.parametrize(
+    "cell", [Cell(list), Cell(numpy.array), Cell(collections.deque), FrozenCell()], ids=range(4)
+)
+def test_cached_value_that_children_need_by_value_is_refused(cell):
+    with pytest.raises(lifeline.InputError, match="tasks change the value of a `functools.cached_property`"):
+        lifeline.run(Magnetizations(cell), workers=1)
+
+
+def test_cached_scratch_memory_may_be_in_use_across_spawns():
+    class Sums(Magnetizations):
+        def execute(self, task, context):
+            cell, site = task
+            cell.spins[0] = site
+            for _ in range(2 * (site < 4)):
+                context.spawn((cell, cell.spins[0] + 1))
+            context.add(cell.spins[0])
+
+    assert lifeline.run(Sums(Cell(list)), workers=1).result == sum(site << site for site in range(5))
+
+
+@mark_known_issue("only the first tasks are run with the cached values of their spawn", is_deterministic=True)
+def test_changed_value_of_a_cached_property_is_passed_by_value():
+    class LateMagnetizations(Magnetizations):
+        def make_root(self):
+            return self.cell, -300_000
+
+        def execute(self, task, context):
+            return context.spawn((task[0], task[1] + 1)) if task[1] < 0 else super().execute(task, context)
+
+    cell = Cell(list) if HAS_TRIGGER else types.SimpleNamespace(spins=[0] * 4)
+    total = lifeline.run(LateMagnetizations(cell), workers=1).result
     assert_promise(total == 64, f"the sum is {total}", total == 0)
-
-
-@mark_known_issue("a change inside the value of a cached_property is not noticed", is_deterministic=True)
-@pytest.mark.parametrize("make_spins", [list, numpy.array, collections.deque])
-def test_changed_value_of_a_cached_property_is_passed_by_value(make_spins):
-    cell = Cell(make_spins)
-    if not HAS_TRIGGER:
-        cell = types.SimpleNamespace(spins=make_spins([0] * 4))
-    assert_magnetization_promise(cell)
-
-
-@mark_known_issue("a change inside the value of a cached_property is not noticed", is_deterministic=True)
-def test_changed_cached_value_of_a_frozen_dataclass_is_passed_by_value():
-    assert_magnetization_promise(FrozenCell() if HAS_TRIGGER else types.SimpleNamespace(spins=[0] * 4))
 
 
 @pytest.mark.parametrize("cell", [Cell(numpy.array), FrozenCell()], ids=["mutable", "frozen"])
