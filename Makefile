@@ -23,7 +23,8 @@ PYTEST_FLAGS ?=
 
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
-.PHONY: build python build-tests demo test test-installation test-nfs test-conda test-newest-python fuzz lint clean
+.PHONY: build python build-tests demo test test-installation test-nfs test-conda fuzz lint clean
+.PHONY: newest-python test-newest-python
 .PHONY: test-gtest test-cluster test-python test-outages test-efficiency
 .NOTPARALLEL:
 
@@ -78,15 +79,18 @@ test-conda:
 # Only Python and pybind11 come from conda-forge, so ccache has the library from the release build.
 PYTHON_ENVIRONMENT = $(CURDIR)/build/python-environment
 NEWEST_PYTHON = $(PYTHON_ENVIRONMENT)/bin/python
-test-newest-python: LIFELINE_BIN_DIR := $(CURDIR)/build/newest-python/bin
-test-newest-python: packages-python
+newest-python: packages-python
 	micromamba create --yes --quiet --prefix $(PYTHON_ENVIRONMENT) --override-channels --channel conda-forge \
 	  'python>=3.15' 'numpy>=2' cloudpickle pybind11 pytest pytest-xdist
 	cmake --preset release -B build/newest-python -DLIFELINE_BUILD_TESTS=OFF -DLIFELINE_BUILD_PYTHON=ON \
 	  -DPython_EXECUTABLE=$(NEWEST_PYTHON) \
 	  -DLIFELINE_external_pybind11_INCLUDE_DIRECTORY="$$($(NEWEST_PYTHON) -c 'import pybind11; print(pybind11.get_include())')"
 	nice cmake --build build/newest-python --parallel $(JOBS) --target python
-	$(NEWEST_PYTHON) -m pytest -ra --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) tests/python
+
+NEWEST_PYTHON_TESTS ?= tests/python
+test-newest-python: LIFELINE_BIN_DIR := $(CURDIR)/build/newest-python/bin
+test-newest-python: newest-python
+	$(NEWEST_PYTHON) -m pytest -ra --numprocesses $(PYTHON_TEST_JOBS) $(PYTEST_FLAGS) $(NEWEST_PYTHON_TESTS)
 
 fuzz: packages-ci
 	cmake --preset fuzz
