@@ -16,6 +16,7 @@ A worker that returns to an instance calls its `make_worker` again, since that m
 
 The unit of a change is an attribute of a plain instance, or a whole container. If the call skips one, its result is discarded, that change is put back, and it runs once more.
 A call that raises may have lacked such a change, so all that it has not made are put back, and any that the next call makes again are undone for a further one.
+An object that cannot be restored, such as a data frame with a new column, keeps all its changes, and the further call must leave it as it is. Refusing it at once failed `frame["b"] = 2 * frame["a"]`.
 
 **A wrong guess** of the fourth option was that an unchanged search implies an equal worker. `options.pop("scale", 1)` leaves the same dict twice, and returns two values.
 

@@ -6,14 +6,20 @@ from typing import Any, NamedTuple
 
 from . import _native
 from ._cached_values import discard_cached_value
-from ._changes import MISSING, list_assigned_attributes, list_initial_attributes
+from ._changes import MISSING, is_library_object, list_assigned_attributes, list_initial_attributes
 from ._copying import Category, select_category
 from ._description import Describer
 from ._errors import InputError
 from ._pickling import definition_names
 from ._reduction import list_attributes
 from ._references import initial_objects
-from ._restoration import capture_parts, replace_attributes, restore_object, restore_parts
+from ._restoration import (
+    capture_parts,
+    has_only_constructor,
+    replace_attributes,
+    restore_object,
+    restore_parts,
+)
 
 
 class Change(NamedTuple):
@@ -21,7 +27,8 @@ class Change(NamedTuple):
     name: str | None  # Of the attribute, if that object is a plain instance.
 
 
-Changes = dict[tuple[int, str | None], Change]  # By the id of the object, and the name.
+Key = tuple[int, str | None]  # The id of the object, and the name.
+Changes = dict[Key, Change]
 
 # By the id of the search: what its first call has changed, and the owner and the name of each
 # `cached_property` that this call has filled.
@@ -60,11 +67,35 @@ def undo_changes(changes: Changes) -> None:
         else:
             restore_state(change, list_initial_attributes(change.changed_object).get(change.name, MISSING))
     for key in changes.keys() & list_changes(value for value, name in changes.values() if name is None):
-        raise InputError(
-            f"`make_worker` changes a {type(changes[key].changed_object).__name__} of the search, whose "
-            "state cannot be restored, so a worker cannot return to this instance. Create that object in "
-            "`make_worker`"
-        )
+        raise make_restoration_error(changes[key])
+
+
+def make_restoration_error(change: Change) -> InputError:
+    return InputError(
+        f"`make_worker` changes a {type(change.changed_object).__name__} of the search, whose state cannot "
+        "be restored, so a worker cannot return to this instance. Create that object in `make_worker`"
+    )
+
+
+def list_fixed_keys(changes: Changes) -> set[Key]:
+    """Return those that cannot be undone, and the others in the same objects of libraries."""
+    keys = {key for key, (value, name) in changes.items() if name is None and has_only_constructor(value)}
+    holder_ids = {id(holder) for key in keys for holder in list_library_holders(changes[key].changed_object)}
+    return keys | {
+        key
+        for key, (value, _) in (changes.items() if holder_ids else ())
+        if not holder_ids.isdisjoint(map(id, list_library_holders(value)))
+    }
+
+
+def list_library_holders(value: Any) -> list[Any]:
+    """Return the objects of libraries that are `value` or reach it."""
+    holders, visited_ids = [value], {id(value)}
+    for holder in holders:
+        new_holders = [item for item in _native.list_holders(holder) if id(item) not in visited_ids]
+        visited_ids.update(map(id, new_holders))
+        holders += new_holders
+    return list(filter(is_library_object, holders))
 
 
 def compute_digest(change: Change) -> str:
@@ -74,26 +105,28 @@ def compute_digest(change: Change) -> str:
 
 
 def repeat_call(make_worker: Callable[[], Any], changes: Changes, properties: list[tuple[Any, str]]) -> Any:
-    """A call may skip a change that it has made before, as by a `functools.cache`. That one must stay."""
+    """A change must stay if the call skips it, as by a `functools.cache`, or if it cannot be undone."""
 
-    def prepare_call(kept_keys: Iterable[tuple[int, str | None]]) -> None:
+    def prepare_call(kept_keys: set[Key]) -> None:
         for owner, name in properties:
             discard_cached_value(owner, name)
         undo_changes({key: change for key, change in changes.items() if key not in kept_keys})
-        for key in kept_keys:
+        for key in kept_keys - fixed_keys:
             restore_state(changes[key], states[key])
 
-    def list_skipped_keys() -> set[tuple[int, str | None]]:
+    def list_skipped_keys() -> set[Key]:
         return changes.keys() - list_changes(value for value, _ in changes.values()).keys()
 
     states = {key: capture_state(change) for key, change in changes.items()}
-    prepare_call(())
-    with contextlib.suppress(Exception):  # It may need a skipped change. Otherwise the next call raises too.
-        worker = make_worker()
-        if not list_skipped_keys():
-            return worker
-        del worker
-    kept_keys = list_skipped_keys()
+    kept_keys = fixed_keys = list_fixed_keys(changes)
+    if not fixed_keys:
+        prepare_call(set())
+        with contextlib.suppress(Exception):  # It may need a skipped change, or the next call raises too.
+            worker = make_worker()
+            if not list_skipped_keys():
+                return worker
+            del worker
+        kept_keys = list_skipped_keys()
     while True:
         prepare_call(kept_keys)
         digests = {key: compute_digest(changes[key]) for key in kept_keys}
@@ -106,8 +139,10 @@ def repeat_call(make_worker: Callable[[], Any], changes: Changes, properties: li
         repeated_keys = {key for key in kept_keys if compute_digest(changes[key]) != digests[key]}
         if not repeated_keys:
             return worker
+        if repeated_keys & fixed_keys:
+            raise make_restoration_error(changes[(repeated_keys & fixed_keys).pop()])
         del worker
-        kept_keys -= repeated_keys
+        kept_keys = kept_keys - repeated_keys
 
 
 def make_instance_worker(search: Any, make_worker: Callable[[], Any]) -> Any:

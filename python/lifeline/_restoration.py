@@ -5,7 +5,7 @@ Another instance may share such an object, and a repeated `make_root` reads it a
 
 import array
 import collections
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import _native
@@ -14,6 +14,8 @@ from ._copying import Category, fill_copy, reduce_for_copy, select_category
 from ._reduction import get_type_traits, has_native_layout, list_attributes, set_attributes
 from ._values import is_numpy_instance
 from ._workers import discard_workers
+
+CONTAINER_TYPES = (dict, set, list, collections.deque, bytearray, array.array)
 
 
 def replace_attributes(instance: Any, attributes: dict[str, Any]) -> None:
@@ -37,11 +39,20 @@ def restore_reduction(value: Any, function: Any, arguments: Any, *contents: Any)
     fill_copy(initial, *contents)
     if is_numpy_instance(value, "ndarray"):  # Its `__setstate__` would free the memory of its views.
         value[...] = initial
-    elif isinstance(value, dict | set | list | collections.deque | bytearray | array.array):
+    elif isinstance(value, CONTAINER_TYPES):
         replace_elements(value, base.items(initial) if isinstance(value, dict) else base.__iter__(initial))
     elif base is not object or has_native_layout(type(value)):
         fill_copy(value, *contents)
     replace_attributes(value, list_attributes(initial))
+
+
+def has_only_constructor(value: Any) -> bool:
+    """Whether its reduction passes native state only as arguments. An iterator may be exhausted instead."""
+    kind = type(value)
+    if select_category(kind) is not Category.REDUCIBLE or isinstance(value, (*CONTAINER_TYPES, Iterator)):
+        return False
+    is_native = get_type_traits(kind).base is not object or has_native_layout(kind)
+    return is_native and all(part is None for part in _native.list_initial_parts(value, None)[2:])
 
 
 def capture_parts(value: Any) -> list[Any]:

@@ -2,6 +2,7 @@
 
 import array
 import collections
+import ctypes
 import functools
 import json
 import math
@@ -259,6 +260,13 @@ class Database:
         return self.connection.execute("select sum(weight) from terms").fetchone()[0]
 
 
+class PackedWeight(ctypes.c_int):
+    """Like the block manager of a data frame, it has native state that only its constructor gets."""
+
+    def __reduce__(self):
+        return PackedWeight, (self.value,)
+
+
 @functools.cache
 def fill_once(search):
     search.table[:] = 7
@@ -276,7 +284,7 @@ class ReturningWorker(lifeline.Search):
     def __init__(self, source):
         self.source, self.options, self.rows, self.terms = source, {"scale": 7}, ["7"], []
         self.solver, self.generator, self.table = None, random.Random(1), numpy.zeros(1, int)
-        self.pairs = zip([7], [7])
+        self.pairs, self.packed = zip([7], [7]), PackedWeight(0)
 
     def make_root(self):
         return 0
@@ -303,6 +311,7 @@ class ReturningWorker(lifeline.Search):
         "weight = self.database.add_term(7)",
         "self.solver = self.solver or self.database.add_term(7); weight = self.database.add_term(0)",
         "weight = 7 * (self.generator.random() == random.Random(1).random())",
+        "self.packed.value = self.options.pop('scale', 1); weight = self.packed.value",
         "fill_once(self); weight = self.table[0]",
         "fill_once(self); self.terms.append(self.solver[0]); weight = sum(self.terms)",
     ],
@@ -313,9 +322,10 @@ def test_further_call_of_make_worker_has_the_state_of_the_first(source):
     assert weights == [7] * 4 and database_count <= 1
 
 
-def test_make_worker_that_exhausts_an_iterator_of_the_search_is_refused():
+@pytest.mark.parametrize("source", ["weight = len(list(self.pairs))", "self.packed.value += 7; weight = 0"])
+def test_make_worker_that_needs_an_impossible_restoration_is_refused(source):
     with pytest.raises(lifeline.InputError, match="whose state cannot be restored"):
-        lifeline.run(ReturningWorker("weight = len(list(self.pairs))"), workers=1, compare_with_caller=False)
+        lifeline.run(ReturningWorker(source), workers=1, compare_with_caller=False)
 
 
 def test_instances_may_share_a_generator_that_their_roots_hold():
