@@ -7,4 +7,7 @@
 **Cause, from the traces.** Both seeds have a lease of 1 s, and the node had just stalled for up to 0.2 s. With that lease, such a stall is long enough for the replacement of a silent replica for which tasks wait (R282).
 The checker accepts late moves only after a change of the members or of the sizes. That the coordinator listed the node as awaited was not logged.
 
-**Not fixed.** R282 accepts that a false suspicion costs a copy. The checker should accept the moves that follow such a stall, and only those.
+In seed 3100377, view 58 comes 0.23 s after the start of such a stall, and changes exactly the object shards of that node.
+
+**Fix, in the checker.** R282 accepts that a false suspicion costs a copy, so the runtime is unchanged. The checker now accepts a view that changes an object shard of a node within a lease after that node has stalled for a heartbeat interval or more.
+No brief stall is that long with the default lease. The seed passes.

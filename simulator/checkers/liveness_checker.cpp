@@ -25,6 +25,20 @@ Duration get_straggler_backoff(const ProcessHistory& history) {
   return history.is_straggler ? backoff : 0s;
 }
 
+/// R282: whether `view` has changed an object shard of a member that has just missed a heartbeat.
+bool replaces_stalled_replica(const Cluster& cluster, const View& view) {
+  return std::ranges::any_of(cluster.get_processes(), [&](const Process& process) {
+    const Time stall_time = process.get_history().long_stall_time;
+    return stall_time != never && cluster.get_time() - stall_time < cluster.get_settings().job.lease &&
+           std::ranges::any_of(
+               view.shards,
+               [&](const ShardConfig& shard) {
+                 return shard.kind == ShardKind::objects && shard.version == view.epoch &&
+                        shard.has_replica(process.get_id());
+               });
+  });
+}
+
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, const FaultBudget& budget)
@@ -89,7 +103,8 @@ void LivenessChecker::on_view(const View& view) {
   const bool finishes_round =
       !std::exchange(is_round_finished_, view.is_round_finished) && view.is_round_finished;
   if (members_ != view.members || finishes_round || has_deletion || creates_key_pool || creates_home ||
-      has_pool_usage_changed || (has_small_member && has_size_changed)) {
+      has_pool_usage_changed || (has_small_member && has_size_changed) ||
+      replaces_stalled_replica(*cluster_, view)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }

@@ -12,7 +12,8 @@ namespace lifeline::detail::simulator {
 /// - the run ends within 5 s of the last task, and all processes exit;
 /// - a joiner or a fenced node is admitted, and a leaver exits;
 /// - the placement of replicas stops changing once the members, the sizes and the request rates do, and
-///   a shard moves a bounded number of times while only the latter two change;
+///   a shard moves a bounded number of times while only the latter two change. A brief stall that
+///   lasts for a heartbeat interval may also move the object shards of its node (R282);
 /// - an idle node gets work while another has a surplus.
 /// If the faults exceeded the budget, it only requires that no process hangs.
 class LivenessChecker final : public Observer {

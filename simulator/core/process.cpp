@@ -107,6 +107,9 @@ void Process::stall_for(Duration duration) {
     return;
   }
   cluster_->trace(this, "stalled for {:.3f} s", to_seconds(duration));
+  if (duration >= cluster_->get_settings().job.get_heartbeat_interval()) {
+    history_.long_stall_time = cluster_->get_time();
+  }
   is_stalled_ = true;
   stop_threads();
   cluster_->get_events().schedule_after(duration, [this] {

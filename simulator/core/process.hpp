@@ -45,6 +45,7 @@ struct ProcessHistory {
   Time all_workers_busy_time = never;  ///< The first time.
   std::uint32_t fencing_count = 0;
   std::uint32_t straggler_count = 0;  ///< How often it has found itself slow.
+  Time long_stall_time = never;       ///< When the latest brief stall of a heartbeat interval or more began.
   Time straggler_time = never;        ///< The latest time.
   bool is_straggler = false;          ///< From then until it has a new id.
   std::optional<NodeExit> exit;  ///< Empty if it crashed, or exited because the job directory had a result.

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
 
+/// A contact tracks a join for one lease, and sends the view only while it does or on a further request.
+constexpr Duration max_retry_interval = std::chrono::seconds(1);
+
 /// The view of a large cluster can take longer than a lease on a slow link, so a joiner that has waited this
 /// long answers pings.
 constexpr Duration ping_answer_delay = std::chrono::milliseconds(20);
@@ -65,7 +68,7 @@ Time Joiner::poll() {
     consecutive_refusal_count_ = current_contact_.empty() ? consecutive_refusal_count_ : 0;
     current_contact_ = contacts_[request_count_++ % contacts_.size()];
     send_request(current_contact_);
-    next_request_time_ = now + retry_interval;
+    next_request_time_ = now + std::clamp(reply_timeout_, retry_interval, max_retry_interval);
   }
   return next_request_time_;
 }

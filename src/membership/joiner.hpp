@@ -33,6 +33,9 @@ class Joiner {
   /// No other run admits the process from now on.
   void restrict_to_run(RunId run_id) { run_id_ = run_id; }
 
+  /// Stretches the interval between the requests to a contact, up to 1 s.
+  void set_reply_timeout(Duration timeout) { reply_timeout_ = timeout; }
+
   void set_contacts(std::vector<Address> contacts);
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
@@ -83,6 +86,7 @@ class Joiner {
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
   std::size_t consecutive_refusal_count_ = 0;
+  Duration reply_timeout_{};
   Time next_request_time_;
   Time next_neighbor_request_time_{};
   Time first_message_time_ = never;  ///< From a member that knows of the admission.

@@ -13,14 +13,17 @@ void Node::found_run(RunId run_id, JobDefinition job, RestoredState state) {
   lifecycle_->found_run(run_id, std::move(job), std::move(state));
 }
 
-void Node::join_run(std::vector<Address> contacts, std::optional<RunId> run_id) {
+void Node::join_run(std::vector<Address> contacts, std::optional<RunId> run_id, Duration reply_timeout) {
   if (Joiner* joiner = lifecycle_->find_joiner()) {
     joiner->set_contacts(std::move(contacts));
   } else if (lifecycle_->find_member() == nullptr && !lifecycle_->exit_) {
     lifecycle_->start_joiner(std::move(contacts), {}, false);
   }
-  if (Joiner* joiner = lifecycle_->find_joiner(); joiner != nullptr && run_id) {
-    joiner->restrict_to_run(*run_id);
+  if (Joiner* joiner = lifecycle_->find_joiner()) {
+    joiner->set_reply_timeout(reply_timeout);
+    if (run_id) {
+      joiner->restrict_to_run(*run_id);
+    }
   }
 }
 

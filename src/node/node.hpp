@@ -99,7 +99,9 @@ class Node {
 
   /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
   /// With `run_id`, a contact that has gone on to its next run does not admit the node.
-  void join_run(std::vector<Address> contacts, std::optional<RunId> run_id = std::nullopt);
+  /// A long `reply_timeout` makes the repetitions of the request less frequent.
+  void join_run(std::vector<Address> contacts, std::optional<RunId> run_id = std::nullopt,
+                Duration reply_timeout = {});
 
   /// Whether this member reaches no majority of its voters. A view may have removed it, and every member that
   /// it knows may have gone since, so the owner should pass the run's current contacts to ping_contacts().

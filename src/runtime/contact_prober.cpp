@@ -15,7 +15,10 @@ using namespace std::chrono_literals;
 constexpr Duration first_request_interval = 50ms;
 constexpr Duration max_request_interval = 500ms;
 /// Each further contact costs a handshake, and is needed only if the member that has answered fails.
-constexpr Duration request_delay_after_answer = 200ms;
+constexpr Duration min_reply_timeout = 200ms;
+constexpr Duration max_reply_timeout = 2s;
+/// The first reply needs one handshake. A probe needs two more, and the member's queue may still be growing.
+constexpr int reply_timeout_factor = 4;
 constexpr Duration probe_timeout = 5s;
 constexpr unsigned max_failed_probe_count = 3;
 
@@ -29,7 +32,8 @@ ContactProber::ContactProber(Transport& transport, Address own_address, bool is_
       on_member_(std::move(on_member)),
       on_change_(std::move(on_change)),
       random_generator_(generate_random_number()),
-      backoff_(first_request_interval, max_request_interval) {}
+      backoff_(first_request_interval, max_request_interval),
+      reply_timeout_(min_reply_timeout) {}
 
 void ContactProber::set_contacts(std::vector<Address> addresses) {
   addresses.insert(addresses.end(), seeds_.begin(), seeds_.end());
@@ -59,19 +63,23 @@ Time ContactProber::poll(Time now) {
   }
   transport_->send(request_queue_.back(),
                    encode_request(0, SummaryRequest{.is_subscription = is_subscribing_}), Lane::control);
+  request_times_.try_emplace(request_queue_.back(), now);
   request_queue_.pop_back();
   next_request_time_ = now + backoff_.take_delay();
   return next_request_time_;
 }
 
-void ContactProber::on_reply(const Address& source, const std::optional<RunSummary>& summary) {
+void ContactProber::on_reply(const Address& source, const std::optional<RunSummary>& summary, Time now) {
   if (!summary) {
     record_failure(source, ContactState::absent, "the process is not a member");
     return;
   }
-  const Time now = get_monotonic_time();
   last_answer_time_ = now;
-  next_request_time_ = std::max(next_request_time_, now + request_delay_after_answer);
+  if (const auto request = request_times_.extract(source)) {
+    reply_timeout_ =
+        std::clamp(reply_timeout_factor * (now - request.mapped()), min_reply_timeout, max_reply_timeout);
+  }
+  next_request_time_ = std::max(next_request_time_, now + reply_timeout_);
   // The member's sample is newer than the contacts, and lets a joiner outlive its seeds.
   std::vector<Address> addresses = summary->contacts;
   addresses.push_back(source);
@@ -82,7 +90,9 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
                                                      parse_address(own_address_).value_or(HostAndPort{}).host;
   if (is_reachable_ || is_same_host || !summary->result_parts.empty() || summary->run_end) {
     on_member_(source);
-  } else if (probing_members_.emplace(source, failed_probe_count_).second) {
+  } else if ((probing_members_.empty() || now >= probe_deadline_) &&
+             probing_members_.emplace(source, failed_probe_count_).second) {
+    probe_deadline_ = now + reply_timeout_;
     transport_->probe_advertised_address(
         source, probe_timeout, [this, source](ProbeResult result) { on_probe_result(source, result); });
   }
@@ -121,6 +131,7 @@ void ContactProber::on_unreachable(const Address& address, const std::string& ca
 }
 
 void ContactProber::record_failure(const Address& address, ContactState state, std::string_view cause) {
+  request_times_.erase(address);
   const auto contact = contacts_.find(address);
   if (contact == contacts_.end()) {
     return;

@@ -35,7 +35,7 @@ class ContactProber {
   Time poll(Time now);
 
   /// `summary` is empty if the process at `source` is not a member.
-  void on_reply(const Address& source, const std::optional<RunSummary>& summary);
+  void on_reply(const Address& source, const std::optional<RunSummary>& summary, Time now);
   void on_connection_refused(const Address& address);
   void on_authentication_failure(const Address& address, const std::string& cause);
   void on_other_job(const Address& address);
@@ -46,6 +46,10 @@ class ContactProber {
   /// True if every contact has another token or job id.
   [[nodiscard]] bool is_token_rejected() const;
   [[nodiscard]] std::optional<Time> get_last_answer_time() const { return last_answer_time_; }
+
+  /// How long a process waits for the member that has answered last, before it repeats a request or asks
+  /// another. It follows that member's reply time, so that many joiners add no retries to its queue.
+  [[nodiscard]] Duration get_reply_timeout() const { return reply_timeout_; }
 
   /// Describes the latest contact that failed.
   [[nodiscard]] const std::string& get_last_failure() const { return last_failure_; }
@@ -72,10 +76,13 @@ class ContactProber {
   std::vector<Address> request_queue_;  ///< The rest of the current pass over the contacts.
   Backoff backoff_;
   Time next_request_time_{};
+  std::map<Address, Time> request_times_;  ///< Of the oldest unanswered request to each contact.
+  Duration reply_timeout_;
   std::optional<Time> last_answer_time_;
-  /// Several members probe at once, since one may have fallen silent after its reply. The value is
-  /// `failed_probe_count_` at the start of the probe.
+  /// From `probe_deadline_` on, several members probe at once, since one may have fallen silent after its
+  /// reply. The value is `failed_probe_count_` at the start of the probe.
   std::map<Address, unsigned> probing_members_;
+  Time probe_deadline_{};
   bool is_reachable_ = false;
   bool is_subscribing_ = false;
   unsigned failed_probe_count_ = 0;  ///< Concurrent probes count once, since one outage fails all of them.

@@ -77,6 +77,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
            .job_id = options_.job_id,
            .stall_timeout = JobSettings{.lease = options_.lease.value_or(context.get_settings().job.lease)}
                                 .get_connection_stall_timeout(),
+           .defers_sentinels = true,
            .bulk_thread_count = choose_bulk_thread_count(),
            .min_bulk_bytes_per_second = choose_min_bulk_rate()},
           make_transport_callbacks()),
@@ -357,6 +358,7 @@ void RunSession::update_identity() {
     last_node_id_ = node_.get_id();
     if (is_in_state<Joining>()) {
       enter_state(Serving{});
+      transport_.start_sentinels();
       set_time_limit(run_time_limit_);  // Otherwise the limit would leave with the nodes that have it.
     }
     const Epoch epoch = node_.get_view()->epoch;
@@ -395,8 +397,9 @@ void RunSession::on_message(const Address& source, BytesView message) {
 }
 
 void RunSession::on_contact_reply(const Address& source, const std::optional<RunSummary>& summary) {
+  const Time now = get_monotonic_time();
   if (!summary) {
-    return prober_.on_reply(source, summary);
+    return prober_.on_reply(source, summary, now);
   }
   transport_.adopt_job_id(source);
   // A process keeps its address in its next run. A node without the directory joins any run first.
@@ -425,9 +428,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   }
   snapshot_age_.on_summary(*summary);
   if (summary->remaining_time) {
-    run_time_limit_ = std::min(run_time_limit_, get_monotonic_time() + *summary->remaining_time);
+    run_time_limit_ = std::min(run_time_limit_, now + *summary->remaining_time);
   }
-  prober_.on_reply(source, summary);
+  prober_.on_reply(source, summary, now);
   if (!run_watch_ && is_reported_end(*summary)) {
     end_session(SessionEnd::Reason::end_reported, {}, *summary);
   }
@@ -452,7 +455,7 @@ void RunSession::on_other_run(const Address& source, const RunSummary& summary, 
   if (summary.run_rank < own_rank && !summary.has_directory_member) {
     tool_server_.add_superseded_members({source});
   }
-  prober_.on_reply(source, std::nullopt);
+  prober_.on_reply(source, std::nullopt, get_monotonic_time());
   if (!run_watch_ && summary.run_rank > own_rank) {
     end_session(SessionEnd::Reason::superseded, {}, summary);
   }
@@ -487,7 +490,7 @@ void RunSession::join_found_member() {
     if (is_in_state<Probing>()) {
       enter_state(Joining{});
     }
-    node_.join_run({*member}, expected_run_id_);
+    node_.join_run({*member}, expected_run_id_, prober_.get_reply_timeout());
   }
 }
 

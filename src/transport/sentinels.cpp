@@ -25,6 +25,11 @@ bool is_connected(const Peer& peer) {
 }  // namespace
 
 void Sentinels::on_tick(const std::unordered_map<Address, Peer>& peers) {
+  if (is_deferred_) {
+    // After a slow join, only the contacts have connections of `min_peer_age`.
+    redial_delay_ = std::min(redial_delay_ + context_.tick_period, 2 * min_peer_age);
+    return;
+  }
   std::erase_if(dialed_connections_, [&](const auto& entry) {
     const std::shared_ptr<Connection> connection = entry.second.lock();
     const auto peer = peers.find(entry.first);

@@ -74,6 +74,8 @@ class Router {
 
   [[nodiscard]] JobId get_job_id() const { return context_.job_id; }
 
+  void start_sentinels() { sentinels_.start_dialing(); }
+
   bool keep_connection_open(const Address& address) {
     const auto found = peers_.find(address);
     return found != peers_.end() && found->second.keep_connection_open();
@@ -244,6 +246,10 @@ void Transport::adopt_job_id(const Address& source) {
 
 JobId Transport::get_job_id() const {
   return router_->get_job_id();
+}
+
+void Transport::start_sentinels() {
+  router_->start_sentinels();
 }
 
 bool Transport::keep_connection_open(const Address& address) {

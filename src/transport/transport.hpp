@@ -50,6 +50,10 @@ struct TransportOptions {
   /// How many connected nodes get a second, silent connection, so that a crash causes on_connection_closed.
   std::size_t sentinel_count = 2;
 
+  /// No sentinel is dialed before start_sentinels(). Otherwise those of all joiners would end on their
+  /// contact.
+  bool defers_sentinels = false;
+
   /// The threads that make the large reads and writes, with their encryption, while this process sends and
   /// receives at least `min_bulk_bytes_per_second` in all. They start at their first use.
   std::size_t bulk_thread_count = 0;
@@ -155,6 +159,9 @@ class Transport {
   /// That also applies to the connections that are open already.
   void adopt_job_id(const Address& source);
   [[nodiscard]] JobId get_job_id() const;
+
+  /// Ends `defers_sentinels`, after as long again as it has lasted, but at most 500 ms.
+  void start_sentinels();
 
   /// Restarts the idle timeout of the established connection to `address`. Returns false if there is none.
   bool keep_connection_open(const Address& address);

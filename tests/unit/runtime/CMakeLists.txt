@@ -1,1 +1,1 @@
-lifeline_add_test(runtime_test SOURCES memory_history_test.cpp run_liveness_test.cpp DEPENDS lifeline_runtime)
+lifeline_add_test(runtime_test SOURCES contact_prober_test.cpp memory_history_test.cpp run_liveness_test.cpp DEPENDS lifeline_runtime)

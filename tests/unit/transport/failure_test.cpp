@@ -117,6 +117,18 @@ TEST_F(Failure, SentinelReportsACloseAlthoughACrashLeavesDataUnread) {
   EXPECT_THAT(node.closed_peers, ElementsAre(crashed.address));
 }
 
+TEST_F(Failure, DeferredSentinelIsDialedOnlyAfterItsStart) {
+  options_.defers_sentinels = true;
+  TestProcess& contact = add_node();
+  TestProcess& joiner = add_node();
+  ASSERT_TRUE(deliver_message(joiner, contact));
+  run_for(1s);
+  EXPECT_EQ(joiner.get_counters().dial_count, 1);
+  joiner.transport->start_sentinels();
+  ASSERT_TRUE(run_until([&] { return contact.get_counters().established_connection_count == 2; }));
+  EXPECT_EQ(contact.get_counters().dial_count, 0);
+}
+
 TEST_F(Failure, SentinelEndsWithItsIdleConnectionAndReportsNoLoss) {
   options_.sentinel_count = 1;
   options_.idle_timeout = 1s;
