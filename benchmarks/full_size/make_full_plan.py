@@ -72,11 +72,11 @@ def list_runs(machine_count: int, factor: float) -> list[PlannedRun]:
         PlannedRun("churn-32-workers", 45, format_tree_command(18 * size), format_churn(5) + CRASHES, 32),
         PlannedRun(
             "trillion-tasks",
-            20_000 / machine_count,
+            22_500 / machine_count,
             "lifeline-uts --tree " + ("geometric_depth_19" if is_full else "T1L"),
             "3s leave 10% random\n5s crash 2 oldest\n6s join 10%\n",
         ),
-        PlannedRun("deep-tree", 120, "lifeline-uts --tree " + (f"T3L {DURATION}" if is_full else "T3")),
+        PlannedRun("deep-tree", 160, "lifeline-uts --tree " + (f"T3L {DURATION}" if is_full else "T3")),
         PlannedRun("flow-shop", 20, f"flow-shop {23 if is_full else 30}"),
         PlannedRun("table-static", 80, table),
         PlannedRun("table-churn", 100, table, format_churn(10)),

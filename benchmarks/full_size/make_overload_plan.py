@@ -12,6 +12,7 @@ def list_overload_runs(machine_count: int, factor: float) -> list[PlannedRun]:
     size = machine_count * factor
     third = machine_count // 3
     table = format_table_command(int(20_000 * size))
+    long_table = format_table_command(int(80_000 * size))
     large_table = format_table_command(int(5_000 * size)) + " --value-size 2000"
     closure = f"closure-benchmark {int(6e5 * size)}"
     references = f"reference-traffic --task-count {int(40_000 * size)}"
@@ -19,12 +20,13 @@ def list_overload_runs(machine_count: int, factor: float) -> list[PlannedRun]:
     replacement = f"4s join {2 * third}\n10s leave {third} oldest\n"
     faults = format_churn(5) + PAUSES + CRASHES
     runs = [
-        PlannedRun("table-from-one-node", 50, table, growth, initial_node_count=1),
+        PlannedRun("table-from-one-node", 70, table, growth, initial_node_count=1),
         PlannedRun("table-replacement", 45, table, replacement, initial_node_count=third),
         PlannedRun("table-fast-churn", 50, table, format_churn(5)),
         PlannedRun("table-faults", 60, table, faults),
+        PlannedRun("long-table-faults", 130, long_table, format_churn(10) + PAUSES + CRASHES),
         PlannedRun("large-table-fast-churn", 60, large_table, format_churn(5)),
-        PlannedRun("closure-from-one-node", 40, closure, growth, initial_node_count=1),
+        PlannedRun("closure-from-one-node", 80, closure, growth, initial_node_count=1),
         PlannedRun("closure-fast-faults", 50, closure, faults),
         PlannedRun("references-replacement", 40, references, replacement, initial_node_count=third),
     ]
