@@ -186,6 +186,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Every kind of search on 1,000 machines](thousand-machines.md)
 - [Where the time goes on 500 machines](where-the-time-goes.md)
 - [Where the time goes on 500 slower machines, after the fixes](where-the-time-goes-2.md)
+- [Where the time goes on 500 machines, with the limits on overload](where-the-time-goes-3.md)
 
 ## The project
 
