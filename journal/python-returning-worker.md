@@ -25,4 +25,4 @@ It stays if tasks have copies of its instances, which must remain equal to those
 
 ## Cost and limits
 
-Each return restores the changed objects, and creates a lazy solver again. Global variables are not restored, and a container that gets both a skipped and a repeated change loses the skipped one.
+Each return restores the changed objects, and creates a lazy solver again. Global variables are not restored, nor is the position of `set.pop`, and a container that gets both a skipped and a repeated change loses the skipped one.
