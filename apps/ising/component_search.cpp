@@ -90,7 +90,8 @@ ComponentSpace::State ComponentSpace::make_root(std::uint32_t component_index, c
       .assignment = spaces_[component_index].make_root(),
       .is_root = true};
   if (!root.assignment.spins.empty()) {
-    root.assignment.spins.front() = get_first_value(component_index);
+    // That is get_first_value(), unless release 0.4.0 has begun the job with its own choice.
+    root.assignment.spins.front() = component.extract_values(base.witness).front();
   }
   return root;
 }

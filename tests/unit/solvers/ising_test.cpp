@@ -353,5 +353,16 @@ TEST(Ising, DeterministicWitnessOfASearchedComponentStartsWithMinusOne) {
   EXPECT_EQ(witness[1], -1);
 }
 
+TEST(Ising, DeterministicRoundOfRelease4KeepsTheFirstValueOfItsComponent) {
+  const Instance instance = join_instances({{.spin_count = 1}, generate_instance(27, 1, 0)});
+  const ComponentSearch search(instance, {.is_deterministic = true}, Convention::plus);
+  const Spins spins(instance.spin_count, 1);
+  const ComponentSearch::Round round{1, {{instance.compute_energy(spins), spins}}};
+  const auto report =
+      std::get<OptimumReport>(search.report(round, run_round(search, round, UINT64_MAX).result));
+  EXPECT_EQ(report.optimum, std::get<OptimumReport>(solve_components(search, 0)).optimum);
+  EXPECT_EQ(report.witness[1], 1);
+}
+
 }  // namespace
 }  // namespace solvers::ising
