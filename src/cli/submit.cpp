@@ -76,6 +76,10 @@ std::filesystem::path get_deadline_path(const JobDirectory& directory) {
   return directory.get_path() / "slurm" / "deadline";
 }
 
+bool has_deadline_passed(const JobDirectory& directory) {
+  return get_unix_time_ns() >= read_deadline(get_deadline_path(directory)).value_or(UINT64_MAX);
+}
+
 /// Whether a stopped node may hold state that neither the other nodes nor a snapshot have.
 bool may_need_stopped_nodes(const JobDirectory& directory) {
   if (directory.read_unchecked_state().run_number == 0) {
@@ -108,7 +112,8 @@ class Submitter {
         owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {
     replace_file(owner_path_, owner_);
     // The time limit starts again, unless this submitter continues the submission of another.
-    if (has_shared_file(deadline_path_) && (has_deadline_passed() || allocation_.count_listed_jobs() == 0)) {
+    if (has_shared_file(deadline_path_) &&
+        (has_deadline_passed(directory_) || allocation_.count_listed_jobs() == 0)) {
       remove_files(deadline_path_);
     }
   }
@@ -121,7 +126,7 @@ class Submitter {
          std::this_thread::sleep_for(std::min(result_poll_interval, options_.poll_interval))) {
       bool is_poll_due = get_monotonic_time() >= poll_time;
       try {
-        if (!is_suspending_ && has_deadline_passed()) {
+        if (!is_suspending_ && has_deadline_passed(directory_)) {
           is_suspending_ = is_poll_due = true;
         }
         if (std::optional<ResultDocument> result = directory_.read_result()) {
@@ -157,10 +162,6 @@ class Submitter {
     void record_failure() { retry_time = get_monotonic_time() + backoff.take_delay(); }
     [[nodiscard]] bool has_expired() const { return get_monotonic_time() >= retry_time; }
   };
-
-  [[nodiscard]] bool has_deadline_passed() const {
-    return get_unix_time_ns() >= read_deadline(deadline_path_).value_or(UINT64_MAX);
-  }
 
   /// The final snapshot may take any time, so the nodes get no notice before it is saved.
   [[nodiscard]] bool is_job_suspended() const {
@@ -354,6 +355,40 @@ std::filesystem::path get_absolute_command_path(const JobDirectory& directory) {
   return directory.get_path() / "slurm" / "absolute-command";
 }
 
+bool is_time_limit_option(const std::string& word) {
+  return word.starts_with("--time-limit-s") || word.starts_with("--lifeline-time-limit-s");
+}
+
+/// Returns each --time-limit-s of a command from join_for_shell, with its value.
+std::vector<std::string> list_time_limits(const std::string& command) {
+  const std::vector<std::string> words = CLI::detail::split(command, ' ');
+  std::vector<std::string> limits;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (const std::string& word = words[index]; is_time_limit_option(word)) {
+      const std::size_t separator = word.find('=');
+      limits.push_back(separator != std::string::npos ? word.substr(separator + 1)
+                                                      : words[std::min(index + 1, words.size() - 1)]);
+    }
+  }
+  return limits;
+}
+
+/// Slurm jobs keep their command, and the first that starts fixes the deadline of all. So none may remain if
+/// the time limit changes.
+void check_time_limit_change(const JobDirectory& directory, const SlurmQueue& queue,
+                             const std::string& recorded_command) {
+  SlurmAllocation allocation(queue, directory.get_path() / "slurm" / "jobs");
+  if (has_deadline_passed(directory)) {  // The running jobs are exiting.
+    allocation.poll_jobs();
+    allocation.cancel_all_jobs(true);
+  } else if (allocation.count_listed_jobs() > 0) {
+    throw ArgumentError(fmt::format(
+        "Slurm still has jobs for this --job-dir that were submitted with another --time-limit-s: {}\nEnd "
+        "their submitter, run `scancel --name {}`, which suspends the job, and wait until they have ended.",
+        recorded_command, queue.get_job_name()));
+  }
+}
+
 bool differs_from_recorded_command(const JobDirectory& directory, const std::vector<std::string>& words) {
   const std::optional<std::string> recorded = read_shared_file(get_command_path(directory));
   return recorded && *recorded != format_command(words, directory.get_path().parent_path()) &&
@@ -400,6 +435,9 @@ void record_command(const JobDirectory& directory, const SlurmQueue& queue,
         "Slurm still has jobs for this --job-dir that were submitted {}\nChoose another --job-dir, or run "
         "`scancel --name {}` and wait until they have ended.",
         recorded ? "with another command: " + *recorded : "before it was deleted", queue.get_job_name()));
+  }
+  if (!state.result && recorded && list_time_limits(*recorded) != list_time_limits(join_for_shell(words))) {
+    check_time_limit_change(directory, queue, *recorded);
   }
   replace_file(get_absolute_command_path(directory), join_for_shell(words));
   replace_file(path, format_command(words, directory.get_path().parent_path()));
@@ -450,9 +488,7 @@ ExitCode submit_search(SubmitOptions options) {
     // Not every site confines a job to its CPUs. A --workers of the user comes later, and overrides this one.
     node_command.insert(node_command.begin() + 1, fmt::format("--workers={}", options.cpu_count));
   }
-  if (std::ranges::any_of(node_command, [](const std::string& word) {
-        return word.starts_with("--time-limit-s") || word.starts_with("--lifeline-time-limit-s");
-      })) {
+  if (std::ranges::any_of(node_command, is_time_limit_option)) {
     node_command.insert(node_command.begin() + 1,
                         fmt::format("--lifeline-deadline-file={}", get_deadline_path(directory).string()));
   }

@@ -61,6 +61,8 @@ def run_command(state, program, arguments):
         for job in known_jobs:
             if job["id"] in ids and job["state"] in ("RUNNING", "SUSPENDED"):
                 job["state"] = "CANCELLED"
+            elif job["state"] == options.get("--state") == "PENDING":
+                job["state"] = "CANCELLED"
         return int(not ids <= {job["id"] for job in known_jobs})
     return 0
 

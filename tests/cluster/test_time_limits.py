@@ -64,11 +64,16 @@ def test_node_with_the_directory_prints_the_incumbent_at_the_limit_of_a_seed_mem
     member.assert_exit_code(75)
 
 
-def start_submitter(cluster, slurm, time_limit_s):
-    """Return it once the allocation is full."""
-    program = [BIN_DIRECTORY / PROGRAM, *FREQUENT_CHECKPOINTS, "--time-limit-s", time_limit_s]
+def start_submission(cluster, slurm, *node_options):
+    program = [BIN_DIRECTORY / PROGRAM, *FREQUENT_CHECKPOINTS, *node_options]
     options = ["--job-dir", cluster.job_directory, "--cpus-per-node", 1, "--json"]
-    submitter = slurm.start_submitter(*options, program=program)
+    return slurm.start_submitter(*options, program=program)
+
+
+def start_submitter(cluster, slurm, time_limit_s, *node_options):
+    """Return it once the allocation is full."""
+    limit_options = ["--time-limit-s", time_limit_s] if time_limit_s else []
+    submitter = start_submission(cluster, slurm, *node_options, *limit_options)
     wait_until(lambda: "2 running" in submitter.read_stderr(), "a full allocation")
     return submitter
 
@@ -104,6 +109,32 @@ def test_submission_resumes_with_another_time_limit(cluster, slurm):
     slurm.end_jobs(2, "FAILED")
     start_submitter(cluster, slurm, 7200)
     assert "--time-limit-s 7200" in slurm.read_state()["sbatch_command"]
+
+
+@pytest.mark.parametrize("first_limit_s, second_limit_s", [(None, 4), (3600, None), (3600, 4)])
+def test_other_time_limit_is_refused_while_jobs_have_the_first(cluster, slurm, first_limit_s, second_limit_s):
+    start_submitter(cluster, slurm, first_limit_s)
+    node = cluster.start_node("--default-problem", program=PROGRAM, worker_count=0)
+    node.wait_for_event("joined")
+    submitter = start_submission(cluster, slurm, *[f"--time-limit-s={second_limit_s}"] * bool(second_limit_s))
+    submitter.assert_exit_code(2)
+    assert "another --time-limit-s" in submitter.read_stderr() and "scancel" in submitter.read_stderr()
+    start_submitter(cluster, slurm, first_limit_s, "--leave-timeout-ms", 5000)
+    assert len(slurm.read_state()["jobs"]) == 2
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+
+
+def test_other_time_limit_replaces_the_pending_jobs_of_an_expired_one(cluster, slurm):
+    submitter = start_submitter(cluster, slurm, 2)
+    slurm.stop_submitters()
+    submitter.wait_for_exit()
+    start_slurm_job(cluster, slurm).assert_exit_code(75)
+    slurm.end_jobs(2, "PENDING")
+    start_submitter(cluster, slurm, None)
+    state = slurm.read_state()
+    assert (state["active_count"], len(state["jobs"])) == (2, 4)
+    assert "--time-limit-s" not in state["sbatch_command"]
 
 
 def test_submission_ends_although_no_node_reaches_the_limit(cluster, slurm):
