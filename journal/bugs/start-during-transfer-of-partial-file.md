@@ -6,8 +6,9 @@
 
 **Cause.** The founder of a moved job checked only that the file existed. It also took a transfer to the same path for no move.
 
-**Fix.** It compares the file's size with the snapshot's layout, and the directory's inode number with the recorded one. It exits 1 and stores no failure.
+**Fix.** It compares the file's lines with the snapshot's checksum, and the directory's inode number with the recorded one. It exits 1 and stores no failure.
+The first fix compared only the size, so a transfer that allocates the whole file first still failed the job.
 
-**Cost.** The founder of a moved job reads the root shard once more. A transfer that allocates the whole file first still fails the job.
+**Cost.** The founder of a moved job reads the root shard and the saved lines once more.
 
 **Test.** `test_start_during_the_transfer_of_the_partial_file_can_be_repeated`.

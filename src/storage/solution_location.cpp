@@ -233,17 +233,16 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
   } catch (const DecodeError&) {
     return;  // The run marks the damaged shard, and the next founder chooses another snapshot.
   }
-  fs::path incomplete_path;
-  for (std::uint32_t run = snapshot.run_number; run < run_number && !saved.ranges.empty(); ++run) {
-    if (const fs::path path = parts.get_part_path(run); has_shared_file(path)) {
-      if (FileDescriptor(path, O_RDONLY).read_size() >= saved.ranges.back().get_end()) {
-        return;  // The path is right, and the takeover checks the contents.
-      }
-      incomplete_path = path;
-    }
-  }
+  // The size proves nothing, since a transfer may allocate the whole file in advance.
   if (may_have_saved_lines(parts, saved)) {
     return;
+  }
+  std::string damage;
+  for (std::uint32_t run = snapshot.run_number; run < run_number; ++run) {
+    if (const fs::path path = parts.get_part_path(run); has_shared_file(path)) {
+      const bool is_short = FileDescriptor(path, O_RDONLY).read_size() < saved.ranges.back().get_end();
+      damage = fmt::format("{} {}", path.string(), is_short ? "is truncated" : "was changed");
+    }
   }
   const fs::path part_path = parts.get_part_path(saved.run_number);
   const fs::path relocated_path =
@@ -251,10 +250,9 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
           ? runs.locate_parts(relocate_path(directory, previous->location)).get_part_path(saved.run_number)
           : part_path;
   const std::string cause =
-      !incomplete_path.empty()
-          ? fmt::format("{} is truncated", incomplete_path.string())
-          : fmt::format("{} is missing{}", relocated_path.string(),
-                        relocated_path == part_path ? "" : ", and so is " + part_path.string());
+      !damage.empty() ? damage
+                      : fmt::format("{} is missing{}", relocated_path.string(),
+                                    relocated_path == part_path ? "" : ", and so is " + part_path.string());
   throw UnreadableJobError(fmt::format(
       "the job directory may be an incomplete copy, and nothing was deleted: {}. Complete the "
       "copy or restore the file, and start the job again. If the file is in another directory, give the "

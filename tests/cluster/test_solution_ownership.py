@@ -262,19 +262,22 @@ def test_start_before_the_arrival_of_the_partial_file_can_be_repeated(cluster, s
 
 @pytest.mark.parametrize("is_beside_file", [False, True])
 @pytest.mark.parametrize("is_same_path", [False, True])
-def test_start_during_the_transfer_of_the_partial_file_can_be_repeated(cluster, is_beside_file, is_same_path):
+@pytest.mark.parametrize("is_preallocated", [False, True])
+def test_start_during_the_transfer_of_the_partial_file_can_be_repeated(
+    cluster, is_beside_file, is_same_path, is_preallocated
+):
     source = make_saved_project(cluster, 2, is_beside_file)
     project = transfer_project(source)
     if is_same_path:
         project = Project(cluster, project.directory.rename(source.directory))
     (part_path,) = project.list_parts()
     contents = part_path.read_bytes()
-    part_path.write_bytes(contents[:1000])
+    part_path.write_bytes(contents[:1000].ljust(len(contents) * is_preallocated, b"\0"))
     process = project.resume_job()
     process.assert_exit_code(1)
     part_path.write_bytes(contents)
     project.assert_resumed()
-    assert f"{part_path} is truncated" in process.read_stderr()
+    assert f"{part_path} {'was changed' if is_preallocated else 'is truncated'}" in process.read_stderr()
 
 
 def test_moved_job_without_its_partial_file_restarts_from_the_root_tasks(cluster):
