@@ -8,6 +8,6 @@
 
 **Fix.** A run records that it has had such a member, and the rule then does not apply.
 
-**Cost.** A killed job of that kind needs `lifeline restart` before `cancel`.
+**Cost.** A killed job of that kind needs `lifeline restart` before `cancel`. At first only this note said so, and a model that followed the advice after a full disk found `cancel` failing for good. Its error now names that step.
 
 **Test.** `test_job_that_has_moved_on_to_seed_nodes_is_not_taken_for_suspended`.

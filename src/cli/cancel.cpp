@@ -3,8 +3,10 @@
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
 #include "client/search_status.hpp"
+#include "os/files.hpp"
 #include "os/system.hpp"
 #include "storage/directory_access.hpp"
+#include "storage/job_identity.hpp"
 #include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
@@ -38,6 +40,17 @@ ResultDocument cancel_suspended_job(const JobDirectory& directory) {
   }
 }
 
+/// The contact file need not list the members with --seed, so only the user can know that none remains.
+[[noreturn]] void throw_unreachable_members(const JobDirectory& directory, const JobUnreachableError& error) {
+  const bool has_seed_members =
+      has_shared_file(get_seed_member_flag_path(directory, directory.read_unchecked_state().run_number));
+  throw JobUnreachableError(fmt::format("{}{}", error.what(),
+                                        has_seed_members
+                                            ? "; members with --seed may still be running. If none is, run "
+                                              "`lifeline restart` and then `lifeline cancel`"
+                                            : ""));
+}
+
 /// Returns the end that the members report, or a RunEnd if there are none.
 JobEnd stop_members(JobClient& client, const JobOptions& job, Time deadline) {
   // That suffices to see in the directory that all members have exited.
@@ -66,9 +79,12 @@ JobEnd stop_members(JobClient& client, const JobOptions& job, Time deadline) {
       return RunEnd{};
     } catch (const RunStartingError&) {
       return RunEnd{};
-    } catch (const JobUnreachableError&) {
-      if (!job.location.directory || get_monotonic_time() >= deadline) {
+    } catch (const JobUnreachableError& error) {
+      if (!job.location.directory) {
         throw;
+      }
+      if (get_monotonic_time() >= deadline) {
+        throw_unreachable_members(*job.location.directory, error);
       }
     }
   }

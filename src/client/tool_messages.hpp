@@ -44,7 +44,8 @@ struct RunSummary {
   RunId run_id = RunId::none;
   std::vector<Address> contacts;          ///< A random sample of the members.
   std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
-  /// The sender has found the result in the shared job directory, or in its own if no member has that one.
+  /// The sender has found the result in the shared job directory. A --seed member confirms only a
+  /// cancellation.
   bool is_result_stored = false;
   std::optional<RunEnd> run_end;
   std::vector<MappedFileInfo> mapped_files;  ///< That a process needs before it joins.

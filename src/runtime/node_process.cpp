@@ -592,11 +592,26 @@ class NodeProcess {
     return needs_confirmation_ && is_own_result && confirm_result(directory_, run_number);
   }
 
+  /// Whether the next run would not find this cancellation, which must then be confirmed to no tool. A node
+  /// with --seed may have been given the shared directory.
+  [[nodiscard]] bool is_private_cancellation(const ResultDocument& result, const JobDefinition& job) const {
+    if (settings_.has_shared_directory() || result.state != RunState::cancelled) {
+      return false;
+    }
+    try {
+      return directory_.read_run_nonce(job.run_number) != job.get_run_nonce(job.run_number) ||
+             directory_.read_result().value_or(ResultDocument{}).text != result.text;
+    } catch (const std::runtime_error&) {
+      return true;
+    }
+  }
+
   /// `exchange` is null if the node of this process is gone.
   NextStep store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
     const auto complete_writer_role = [&](bool is_stored, const ResultDocument& document) {
       if (exchange != nullptr) {
-        exchange->complete_writer_role(is_stored, &document,
+        exchange->complete_writer_role(is_stored,
+                                       is_private_cancellation(document, job) ? nullptr : &document,
                                        is_stored && may_release_replies(&document, job.run_number));
       }
     };

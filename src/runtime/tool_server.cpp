@@ -136,7 +136,7 @@ void ToolServer::send_summary(const Address& address) {
 
 void ToolServer::publish_result(SharedBytes document, bool is_stored) {
   is_result_stored_ = is_stored && (context_->get_settings().has_shared_directory() ||
-                                    node_->get_view()->find_directory_holder() == nullptr);
+                                    node_->get_view()->outcome.state == RunState::cancelled);
   result_document_ = std::move(document);
   on_view_change();
 }

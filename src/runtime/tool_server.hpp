@@ -29,7 +29,8 @@ class ToolServer {
   void on_view_change();
 
   /// The summaries carry a large result or a failure only after this call. `is_stored` is whether the job
-  /// directory of this node holds `document`.
+  /// directory of this node holds `document`. A cancellation needs this call only to confirm that the
+  /// shared directory has it.
   void publish_result(SharedBytes document, bool is_stored);
   [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !waiting_nodes_.empty(); }
 

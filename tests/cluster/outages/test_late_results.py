@@ -87,6 +87,27 @@ def test_cancel_by_seed_fails_if_the_writer_crashes(cluster, search):
     assert "lifeline cancel --job-dir" in canceller.read_stderr()
 
 
+@pytest.mark.parametrize("has_writer_crashed", [False, True])
+def test_cancel_by_seed_fails_without_a_member_with_the_directory(cluster, search, has_writer_crashed):
+    (writer,) = search.start_job(1)
+    seeds = get_seed_options(cluster, writer)
+    members = [cluster.start_node(*seeds, "--job-dir", f"private-{index}") for index in range(2)]
+    cluster.wait_for_stable_members([writer, *members])
+    (cluster.kill_nodes if has_writer_crashed else cluster.remove_nodes)([writer])
+    seeds = get_seed_options(cluster, members[0])
+    canceller = cluster.run_process("lifeline", "cancel", *seeds, "--timeout-s", 12)
+    canceller.assert_exit_code(1)
+    assert "lifeline cancel --job-dir" in canceller.read_stderr() and not cluster.has_ended()
+    for member in members:
+        member.assert_exit_code(1)
+    canceller = cluster.run_tool("cancel", "--timeout-s", 1)
+    canceller.assert_exit_code(1)
+    assert "run `lifeline restart` and then" in canceller.read_stderr()
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.run_tool("cancel").assert_exit_code(0)
+    assert cluster.read_result()["state"] == "cancelled"
+
+
 def test_late_cancellation_does_not_undo_the_restart_of_a_refused_run(cluster, search):
     """A refused run fences nothing, so the member of run 1 begins its write."""
     cluster.command_prefix = PRELOAD_PREFIX

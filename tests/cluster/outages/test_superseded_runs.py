@@ -42,9 +42,10 @@ def test_seed_member_stores_no_cancellation_of_a_superseded_run_in_the_shared_di
     cluster.run_tool("restart", "--timeout-s", 0.1).assert_exit_code(0)
     member.send_signal(signal.SIGCONT)
     seed_options[1] = member.get_address()
-    cluster.start_process("lifeline", "cancel", *seed_options)
+    tool = cluster.start_process("lifeline", "cancel", *seed_options)
     member.wait_for_event("storing_result")
     member.assert_exit_code(1)
+    tool.assert_exit_code(1)
     assert not cluster.has_ended()
     assert list(cluster.job_directory.glob("result-*.json"))
 
