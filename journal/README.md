@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Storing and moving objects](object-storage.md)
 - [Deferred updates and bounds](deferred-updates.md)
 - [A repeated task must not see its own past](repeated-tasks.md)
+- [What a job reads of the updates of abandoned tasks](abandoned-values.md)
 - [Telling a repeated step of set-up code from a new one](set-up-steps.md)
 - [A repeated task undoes a client's update](uncommitted-updates.md)
 - [Reads that share packets](read-batches.md)

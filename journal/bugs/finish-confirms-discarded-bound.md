@@ -7,14 +7,8 @@
 **Cause.** A finished round erased all marks, also those of tasks whose results it discarded.
 
 **Fix.** The mark of a record stays, with a proposer that is always rolled back, until a task confirms the value.
-A task's `read` of such a value is guarded like that of a rolled-back one (R28), except in a round that finishes itself. The first fix left it unguarded, so a later round still pruned by it.
+The first fix left `read` unguarded, so a later round still pruned by it. The second failed every such round. A task's `read` now [omits the value](../abandoned-values.md).
 
-| Option for `read` | Verdict |
-|---|---|
-| Undo the value at the finish | On paper: it takes back what a client has read. |
-| Tasks read the confirmed value, and others the abandoned one | On paper: set-up code would read a better value than the tasks that follow it. |
-| **The round fails with `rolled_back_update_read`** | Chosen. The manual says so for a rolled-back task. Set-up code, `read_uncommitted` and a reported record with a witness are not guarded. |
+**Cost.** A later round may have to find that value again.
 
-**Cost.** A later round may have to find that value again. A job that prunes by `read` can now fail without a fault, even if its result would have been right.
-
-**Test.** `ShardLogTest.ValueOfAnAbandonedTaskStaysProvisionalUntilATaskConfirmsIt`, `ReadOfTheValueOfAnAbandonedTaskFailsOnlyARoundWithoutFinish` and `test_round_that_prunes_by_the_value_of_an_abandoned_task_fails`.
+**Test.** `ShardLogTest.ValueOfAnAbandonedTaskStaysProvisionalUntilATaskConfirmsIt` and `test_round_does_not_prune_by_the_value_of_an_abandoned_task`.

@@ -87,11 +87,12 @@ void ShardChecker::on_view(const View& view) {
     const TaskSum completed = check_committed_states("conservation");
     const std::uint64_t task_count =
         workload.phase_task_counts.at(phase_index_) + workload.get_keyed_tasks().get_size();
-    check_property(completed.count == task_count || view.is_round_finished, "early done",
-                   "view {} ends phase {} with {} of {} tasks completed", to_number(view.epoch), phase_index_,
-                   completed.count, task_count);
+    check_property(completed.count == task_count || is_round_finished_ || view.is_round_finished,
+                   "early done", "view {} ends phase {} with {} of {} tasks completed", to_number(view.epoch),
+                   phase_index_, completed.count, task_count);
   }
   phase_index_ = view.phase.index;
+  is_round_finished_ = view.is_round_finished;
   starting_shard_ = view.starting_shard;
 }
 

@@ -55,6 +55,7 @@ class ShardChecker final : public Observer {
   std::map<ShardId, LogIndex> commit_indices_;  ///< The highest that any node has claimed.
   ShardStates committed_states_;                ///< The earliest known from the commit index on.
   std::uint64_t phase_index_ = 0;
+  bool is_round_finished_ = false;  ///< In the previous view.
   ShardId starting_shard_ = root_shard;
 };
 

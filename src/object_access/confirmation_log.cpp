@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lifeline/detail/state_traits.hpp"
 #include "object_store/object_names.hpp"
 
 namespace lifeline::detail {
@@ -12,21 +13,26 @@ ConfirmationLog::Entry& ConfirmationLog::get_entry(const ObjectAddress& address,
   return entries_.try_emplace(address, Entry{.type = type}).first->second;
 }
 
-void ConfirmationLog::add_update(const ObjectAddress& address, TypeId type, BytesView operand,
+void ConfirmationLog::add_update(const ObjectAddress& address, TypeId type, const ProvisionalUpdate& update,
                                  bool has_changed_object) {
   const std::scoped_lock lock(mutex_);
   Entry& entry = get_entry(address, type);
   // A task that reads a value and then stores it again may be one that found its own update, and did not
   // repeat the rest of its work.
-  if (has_changed_object || entry.read_value_key != get_value_key(type, operand)) {
-    entry.stored_value =
-        is_record_type(type) ? combine_records(type, entry.stored_value.value_or(""), operand) : operand;
+  if (has_changed_object || entry.read_value_key != get_value_key(type, update.operand)) {
+    const bool is_record = is_record_type(type);
+    const bool may_be_worse = is_record || (is_number_type(type) && !has_changed_object);
+    entry.stored_value = may_be_worse ? combine_values(type, is_record ? Opcode::combine : update.opcode,
+                                                       entry.stored_value.value_or(""), update.operand)
+                                      : Bytes(update.operand);
   }
 }
 
 void ConfirmationLog::add_read(const ObjectAddress& address, TypeId type, BytesView state) {
   const std::scoped_lock lock(mutex_);
-  get_entry(address, type).read_value_key = get_value_key(type, state);
+  Entry& entry = get_entry(address, type);
+  entry.read_value_key = get_value_key(type, state);
+  entry.read_value = extract_value(type, state);
 }
 
 void ConfirmationLog::add_unconfirmed_call(const Call& call, const UnconfirmedResult& result) {
@@ -76,7 +82,8 @@ bool ConfirmationLog::take_updates(Bytes& batch) {
     }
     if (entry.read_value_key) {
       append(Opcode::note_provisional_read,
-             encode(ProvisionalRead{*entry.read_value_key, describe_object(address.id_high)}));
+             encode(ProvisionalRead{*entry.read_value_key, describe_object(address.id_high)}) +
+                 entry.read_value);
     }
   }
   is_empty_.store(true, std::memory_order_relaxed);

@@ -15,7 +15,8 @@ namespace lifeline::detail {
 class ConfirmationLog {
  public:
   /// `has_changed_object` is true if the home has stated that it did not have this value before.
-  void add_update(const ObjectAddress& address, TypeId type, BytesView operand, bool has_changed_object);
+  void add_update(const ObjectAddress& address, TypeId type, const ProvisionalUpdate& update,
+                  bool has_changed_object);
   void add_read(const ObjectAddress& address, TypeId type, BytesView state);
   /// R220: `call` has got the status `needs_confirmation`.
   void add_unconfirmed_call(const Call& call, const UnconfirmedResult& result);
@@ -34,6 +35,7 @@ class ConfirmationLog {
     TypeId type = 0;
     std::optional<Bytes> stored_value;
     std::optional<std::uint64_t> read_value_key;
+    Bytes read_value;  ///< From extract_value().
     std::vector<UpdateConfirmation> update_confirmations;
   };
 

@@ -144,9 +144,15 @@ void WorkerAccess::announce_confirmation() {
 /// The callbacks cannot outlive this object, because a task waits for its calls.
 void WorkerAccess::track_provisional_value(Call& call) {
   if (call.is_guarded_read) {
-    call.on_provisional = [this](const Call& read, bool /*has_changed_object*/) {
+    if (call.key.group == 0) {
+      call.argument = Bytes(guarded_read_argument);
+    }
+    call.on_provisional = [this, &call](const Call& read, bool /*has_changed_object*/) {
       announce_confirmation();
       confirmations_.add_read(read.key.address, read.type, read.result);
+      if (read.status == CallStatus::ok && read.result.empty() && is_record_type(read.type)) {
+        call.status = CallStatus::not_found;
+      }
     };
   } else if (stores_bound(call)) {
     const bool is_record = is_record_type(call.type);
@@ -157,8 +163,8 @@ void WorkerAccess::track_provisional_value(Call& call) {
     make_call_provisional(call, *proposer_);
     call.on_provisional = [this, is_record](const Call& update, bool has_changed_object) {
       announce_confirmation();
-      confirmations_.add_update(update.key.address, update.type,
-                                decode<ProvisionalUpdate>(update.argument).operand, has_changed_object);
+      confirmations_.add_update(update.key.address, update.type, decode<ProvisionalUpdate>(update.argument),
+                                has_changed_object);
       if (is_record) {
         gateway_->request_checkpoint();
       }
@@ -327,7 +333,7 @@ void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView 
   }
   if (proposal.mark) {
     announce_confirmation();
-    confirmations_.add_update(address, type, record, false);
+    confirmations_.add_update(address, type, {.operand = record}, false);
     gateway_->request_checkpoint();
   }
   if (call) {

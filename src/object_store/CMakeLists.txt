@@ -9,6 +9,7 @@ lifeline_add_layer(object_store
     object_page.cpp
     object_state.cpp
     object_store.cpp
+    object_store_abandoned.cpp
     object_store_accumulators.cpp
     object_store_earlier_steps.cpp
     object_store_held_updates.cpp

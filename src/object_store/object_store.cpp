@@ -110,6 +110,12 @@ bool is_registered(Opcode opcode) {
   return opcode >= Opcode::describe;
 }
 
+/// Whether `opcode` stores its argument in a record or a register, and is not provisional.
+bool is_value_update(Opcode opcode) {
+  return opcode == Opcode::write || opcode == Opcode::compare_exchange ||
+         (opcode >= Opcode::combine && opcode <= Opcode::update_max);
+}
+
 }  // namespace
 
 bool are_states_equal(TypeId type, BytesView left, BytesView right) {
@@ -173,7 +179,7 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
 std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) const {
   if (!stamps_.is_recording() || client_opcode_ || key.group == set_up_group ||
       key.group == provisional_read_group || key.group == held_update_group ||
-      key.group == refused_client_group) {
+      key.group == refused_client_group || key.group == history_group || key.group == later_value_group) {
     return std::nullopt;
   }
   return is_hidden_group(key.group) ? ObjectKey{.address = key.address} : key;
@@ -331,20 +337,19 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     if (object == nullptr) {
       return {CallStatus::not_found};
     }
-    return {get_read_status(operation.key), object->state};
+    return read_object(operation, *object);
   }
   try {
-    if (is_registered(operation.opcode)) {
-      const OperationResult result = execute_registered(operation, object, is_read_only);
-      if (operation.opcode == Opcode::combine && result.status == CallStatus::ok) {
-        confirm_value(operation);
-      }
-      return result;
-    }
-    if (is_read_only || operation.type <= home_record_type) {
+    if (!is_registered(operation.opcode) && (is_read_only || operation.type <= home_record_type)) {
       return {CallStatus::unknown_operation};
     }
-    return execute_update(operation, object);
+    const OperationResult result = is_registered(operation.opcode)
+                                       ? execute_registered(operation, object, is_read_only)
+                                       : execute_update(operation, object);
+    if (result.status == CallStatus::ok && !is_read_only && is_value_update(operation.opcode)) {
+      note_committed_update(operation);
+    }
+    return result;
   } catch (const std::bad_alloc&) {
     throw;
   } catch (const std::exception& error) {

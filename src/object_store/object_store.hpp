@@ -99,10 +99,10 @@ class ObjectStore {
 
   /// Whether erase_marks() would change anything.
   [[nodiscard]] bool has_marks() const {
-    return has_objects(mark_group) || has_objects(provisional_read_group);
+    return has_objects(mark_group) || has_objects(provisional_read_group) || has_objects(later_value_group);
   }
-  /// Ends a finished round, whose reads are no error. The provisional value of a record stays provisional for
-  /// later rounds, because the result of its task may be discarded.
+  /// Ends a finished round, whose reads are no error. Its provisional values become abandoned ones, because
+  /// the results of their tasks are discarded.
   void erase_marks();
 
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
@@ -163,6 +163,9 @@ class ObjectStore {
 
   /// Replaces `mark_group` for the marks of `abandoned_proposer`.
   static constexpr std::uint64_t abandoned_mark_group = 18;
+  static constexpr std::uint64_t history_group = 20;  ///< The ValueHistory of marked objects.
+  /// For each object with an abandoned value, the best of the worse values that later tasks have stored.
+  static constexpr std::uint64_t later_value_group = 22;
 
   static bool is_table_group(std::uint64_t group) { return group % 2 == 1; }
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
@@ -244,6 +247,23 @@ class ObjectStore {
   /// The argument of `operation` is a value that a committed task, set-up code or a client has stored.
   void confirm_value(const Operation& operation);
   void note_provisional_read(const Operation& operation);
+
+  [[nodiscard]] ValueHistory load_history(const ObjectAddress& address) const;
+  void store_history(const ObjectAddress& address, const ValueHistory& history);
+  /// Returns the best value of the other callers, which may be empty. Returns nothing if the object's value
+  /// is not abandoned, or if the job has read a better one than that.
+  [[nodiscard]] std::optional<Bytes> find_state_without_abandoned_value(const ObjectAddress& address) const;
+  /// Returns the key of the value that a task's guarded read would return.
+  [[nodiscard]] std::uint64_t get_visible_value_key(const ObjectAddress& address) const;
+  OperationResult read_object(const Operation& read, const StoredObject& object);
+  /// A committed task or set-up code has read `value` from a marked object.
+  void add_read_value(const ObjectAddress& address, BytesView value);
+  /// If guarded reads return the abandoned value now, they also do so after later, worse updates.
+  void keep_abandoned_value_visible(const ObjectAddress& address);
+  /// A task's `update` is worse than the marked value.
+  void add_later_value(const ObjectAddress& address, TypeId type, const ProvisionalUpdate& update);
+  /// Set-up code, a client or a committed task has updated the object, which may have kept its marked value.
+  void note_committed_update(const Operation& operation);
 
   [[nodiscard]] UncommittedUpdates load_uncommitted_updates(const ObjectAddress& address) const;
   void store_uncommitted_updates(const ObjectAddress& address, const UncommittedUpdates& updates);

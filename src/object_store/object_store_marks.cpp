@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lifeline/detail/state_traits.hpp"
 #include "object_store/object_store.hpp"
 #include "object_store/set_up_step.hpp"
 
@@ -35,7 +36,9 @@ void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark
 void ObjectStore::erase_mark(const ObjectAddress& address) {
   if (remove_object({.address = address, .group = mark_group}) ||
       remove_object({.address = address, .group = abandoned_mark_group})) {
-    remove_object({.address = address, .group = provisional_read_group});
+    for (const std::uint64_t group : {provisional_read_group, history_group, later_value_group}) {
+      remove_object({.address = address, .group = group});
+    }
     announce_if_watched(address);
   }
 }
@@ -53,13 +56,15 @@ void ObjectStore::erase_marks() {
   for (const ObjectAddress& address : list_addresses(provisional_read_group)) {
     remove_object({.address = address, .group = provisional_read_group});
   }
+  for (const ObjectAddress& address : list_addresses(later_value_group)) {
+    remove_object({.address = address, .group = later_value_group});
+    keep_abandoned_value_visible(address);
+  }
   for (const ObjectAddress& address : list_addresses(mark_group)) {
     ProvisionalMark mark = find_mark(address).value();
-    erase_mark(address);
-    if (is_record_type(resolve_layout_id(find_object({.address = address}).value().type))) {
-      mark.proposer = abandoned_proposer;
-      store_mark(address, mark);
-    }
+    mark.proposer = abandoned_proposer;
+    store_mark(address, mark);
+    keep_abandoned_value_visible(address);
   }
 }
 
@@ -85,6 +90,8 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
   const ObjectAddress& address = operation.key.address;
   const auto [proposer, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
   const std::optional<ProvisionalMark> previous_mark = find_mark(address);
+  const bool is_record = is_record_type(operation.type);
+  ValueHistory history = previous_mark ? load_history(address) : ValueHistory{.opcode = opcode};
   const Bytes previous_state(object == nullptr ? BytesView() : object->state);
   const Operation update{{.key = operation.key, .type = operation.type, .opcode = opcode}, operand};
   OperationResult result = opcode == Opcode::create ? OperationResult{create_object(update, object)}
@@ -96,38 +103,63 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
   const bool has_changed = state != previous_state;
   if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
       (has_changed || previous_mark)) {
+    if (is_record) {
+      history.opcode = Opcode::combine;
+    } else if (history.opcode != opcode || !is_number_type(operation.type)) {
+      history.opcode.reset();
+    }
+    history.has_omitted_value = false;
     ProvisionalMark mark{.proposer = proposer};
-    if (is_record_type(operation.type)) {
+    if (history.opcode) {
       mark.committed_record = previous_mark ? previous_mark->committed_record : previous_state;
     }
     store_mark(address, mark);
+    store_history(address, history);
     result.status = has_changed ? CallStatus::became_provisional : CallStatus::still_provisional;
-  } else if (previous_mark && opcode == Opcode::combine && is_record_type(operation.type)) {
+  } else if (previous_mark && history.opcode == opcode) {
     // A worse value can still be the best committed one, so its task must confirm it.
     result.status = CallStatus::still_provisional;
+    add_later_value(address, operation.type, {proposer, opcode, operand});
   }
   return result;
 }
 
 void ObjectStore::confirm_value(const Operation& operation) {
-  std::optional<ProvisionalMark> mark = find_mark(operation.key.address);
+  const ObjectAddress& address = operation.key.address;
+  std::optional<ProvisionalMark> mark = find_mark(address);
   if (!mark) {
     return;
   }
-  const BytesView state = find_object(operation.key).value().state;
-  if (get_value_key(operation.type, state) == get_value_key(operation.type, operation.argument)) {
-    erase_mark(operation.key.address);
-  } else if (is_record_type(operation.type)) {
-    mark->committed_record = combine_records(operation.type, mark->committed_record, operation.argument);
-    store_mark(operation.key.address, *mark);
+  const std::uint64_t value_key = get_value_key(operation.type, operation.argument);
+  if (get_value_key(operation.type, find_object(operation.key).value().state) == value_key) {
+    erase_mark(address);
+  } else if (const std::optional<Opcode> opcode = load_history(address).opcode) {
+    mark->committed_record =
+        combine_values(operation.type, *opcode, mark->committed_record, operation.argument);
+    store_mark(address, *mark);
+    if (get_visible_value_key(address) == value_key) {
+      remove_object({.address = address, .group = provisional_read_group});
+    }
   }
 }
 
 void ObjectStore::note_provisional_read(const Operation& operation) {
-  const auto read = decode<ProvisionalRead>(operation.argument);
-  if (get_read_status(operation.key) != CallStatus::ok &&
-      get_value_key(operation.type, find_object(operation.key).value().state) == read.value_key) {
-    put_object({.address = operation.key.address, .group = provisional_read_group}, 0, read.object_name);
+  if (get_read_status(operation.key) == CallStatus::ok) {
+    return;
+  }
+  Decoder decoder(operation.argument);
+  const auto read = decoder.read<ProvisionalRead>();
+  const ObjectAddress& address = operation.key.address;
+  const BytesView state = find_object(operation.key).value().state;
+  // The note of an earlier release has only the key.
+  const Bytes value = get_value_key(operation.type, state) == read.value_key
+                          ? extract_value(operation.type, state)
+                          : Bytes(decoder.get_remainder());
+  add_read_value(address, value);
+  const bool is_committed =
+      find_state_without_abandoned_value(address) == find_mark(address).value().committed_record;
+  if (!is_committed && get_visible_value_key(address) == read.value_key) {
+    put_object({.address = address, .group = provisional_read_group}, 0, read.object_name);
   }
 }
 

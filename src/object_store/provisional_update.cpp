@@ -74,6 +74,24 @@ Bytes combine_records(TypeId type, BytesView record, BytesView other) {
   return Bytes(order->is_improved_by(record, other) ? other : record);
 }
 
+Bytes combine_values(TypeId type, Opcode opcode, BytesView state, BytesView operand) {
+  if (opcode == Opcode::combine || state.empty() || operand.empty()) {
+    return combine_records(type, state, operand);
+  }
+  const RegisteredOperation* const operation = find_operation(resolve_layout_id(type), opcode);
+  Bytes new_state;
+  Bytes unused_result;
+  const bool is_update =
+      operation != nullptr && operation->run_function(&state, operand, new_state, unused_result);
+  return is_update ? new_state : Bytes(state);
+}
+
+Bytes extract_value(TypeId type, BytesView state) {
+  // The witness follows an optional number of at most 64 bits.
+  const std::size_t record_size = is_record_type(type) ? sizeof(bool) + sizeof(std::uint64_t) : 0;
+  return Bytes(is_number_type(type) ? state : state.substr(0, record_size));
+}
+
 std::uint64_t get_value_key(TypeId type, BytesView state) {
   return is_record_type(type) ? compute_bound_bits(type, state) : hash_bytes(state);
 }

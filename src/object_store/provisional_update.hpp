@@ -32,10 +32,27 @@ using ProposerPredicate = std::function<bool(const Proposer&)>;
 /// the tasks of a later one may have to find that value again.
 struct ProvisionalMark {
   Proposer proposer;
-  Bytes committed_record;  ///< The best record that is not provisional. Empty if none, and for a register.
+  /// The best record that is not provisional; empty if none. For a register, the best such value if it has a
+  /// ValueHistory::opcode.
+  Bytes committed_record;
 
   friend bool operator==(const ProvisionalMark&, const ProvisionalMark&) = default;
 };
+
+/// Decides whether guarded reads of an object with a ProvisionalMark can omit an abandoned value. Snapshots
+/// store this.
+struct ValueHistory {
+  /// Orders the values. Empty for a register that is no number, or that has had different kinds of update.
+  std::optional<Opcode> opcode;
+  Bytes best_read_value;           ///< Of committed tasks and set-up code, from extract_value().
+  bool has_omitted_value = false;  ///< A read has lacked the current, abandoned value.
+
+  friend bool operator==(const ValueHistory&, const ValueHistory&) = default;
+};
+
+/// The argument of a task's Opcode::read if Call::is_guarded_read. An empty result then stands for an absent
+/// record.
+inline constexpr BytesView guarded_read_argument = "g";
 
 /// The argument of Opcode::provisional_update.
 struct ProvisionalUpdate {
@@ -44,7 +61,8 @@ struct ProvisionalUpdate {
   BytesView operand;
 };
 
-/// The argument of Opcode::note_provisional_read.
+/// The argument of Opcode::note_provisional_read. The result of extract_value() follows it, except in the
+/// snapshots of earlier releases.
 struct ProvisionalRead {
   std::uint64_t value_key = 0;
   std::string object_name;
@@ -75,6 +93,12 @@ bool is_record_type(TypeId type);
 
 /// Returns the better record, without decoding a witness. Empty bytes stand for an absent record.
 Bytes combine_records(TypeId type, BytesView record, BytesView other);
+
+/// Like combine_records(), and also for the `update_min` or `update_max` of a register that holds a number.
+Bytes combine_values(TypeId type, Opcode opcode, BytesView state, BytesView operand);
+
+/// Returns the part of `state` that combine_values() compares. Empty if it does not support `type`.
+Bytes extract_value(TypeId type, BytesView state);
 
 /// Identifies the value of a register, or of a record whatever its witness.
 std::uint64_t get_value_key(TypeId type, BytesView state);

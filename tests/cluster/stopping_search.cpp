@@ -22,9 +22,11 @@ struct StoppingSearch {
     std::uint32_t attempt_count = 0;
   };
   using Result = std::uint64_t;
+  using Record = lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t>>;
   struct Round {
     std::uint64_t index = 0;
     std::uint64_t earlier_result = 0;
+    std::uint64_t bound = 0;
   };
 
   /// Logs its construction at once, and its destruction after `delay`.
@@ -57,8 +59,10 @@ struct StoppingSearch {
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add(
         "mode",
-        "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, read-after-finish, restart, "
-        "restart-with-count, restart-with-sibling, restart-with-count-and-sibling or double-register",
+        "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, read-after-finish, "
+        "read-after-finish-and-set-up, bound-from-set-up, register-after-finish, update-until-finish, "
+        "restart, restart-with-count, restart-with-sibling, restart-with-count-and-sibling or "
+        "double-register",
         mode);
     arguments.add("step_count", "The number of steps, each of which is worth 1", step_count);
     arguments.add("log", "Gets the index of each completed step. LOG.workers gets the lines of workers",
@@ -80,8 +84,11 @@ struct StoppingSearch {
       run_chain_task(task, context);
     } else if (mode == "finish-after-keys") {
       run_keyed_task(task, context);
-    } else if (mode == "read-after-finish") {
+    } else if (mode.starts_with("read-after-finish") || mode == "bound-from-set-up" ||
+               mode == "register-after-finish") {
       run_record_task(task, context);
+    } else if (mode == "update-until-finish") {
+      run_updating_task(task, context);
     } else if (mode == "input-steps") {
       store_inputs(task, context);
     } else if (mode == "double-register") {  // For clients that need this type in the job's program.
@@ -153,20 +160,56 @@ struct StoppingSearch {
     }
   }
 
-  /// The first round abandons a task that has stored `step_count` in a record. The second prunes by a read.
+  /// The first round abandons a task that has stored `step_count` in an object. The second prunes by its
+  /// value.
   void run_record_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
-    const lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t>> best("best");
+    const Record best("best");
+    const lifeline::GlobalRef<lifeline::Register<std::uint64_t>> maximum("maximum");
+    const bool uses_register = mode == "register-after-finish";
     if (context.get_round().index > 0) {
-      context.add(best.read(context).value < step_count ? step_count : 0);
+      std::uint64_t bound = context.get_round().bound;
+      if (mode != "bound-from-set-up") {
+        bound = uses_register ? maximum.read(context) : best.read(context).value.value_or(0);
+      }
+      context.add(bound < step_count ? step_count : 0);
     } else if (task.is_root) {
+      maximum.create(context, 0U);
       context.spawn({0, step_count});
       context.spawn({});
     } else if (task.end > 0) {
-      best.update(context, step_count);
+      if (uses_register) {
+        maximum.update_max(context, step_count);
+      } else {
+        best.update(context, step_count);
+      }
       const std::ofstream gate(log_path + ".gate");
       std::this_thread::sleep_for(1h);
     } else {
       run_chain_task(task, context);
+    }
+  }
+
+  /// Each even round abandons a task while it improves a record. Each odd round adds `step_count` if it reads
+  /// the value that the last finishing task has stored.
+  void run_updating_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
+    const Record best("best");
+    const std::uint64_t round_index = context.get_round().index;
+    if (round_index % 2 == 1) {
+      context.add(best.read(context).value == round_index ? step_count : 0);
+    } else if (task.is_root) {
+      context.spawn({0, 1});
+      context.spawn({});
+    } else if (task.end > 0) {
+      // The update throws once the round has finished.
+      for (std::uint64_t step = 0;; ++step) {
+        best.update(context, ((round_index + 1) << 32U) + step);
+      }
+    } else {
+      while (best.read_uncommitted(context).value.value_or(0) >> 32U <= round_index) {
+        std::this_thread::sleep_for(1ms);
+      }
+      best.update(context, round_index + 1);
+      context.finish();
     }
   }
 
@@ -183,8 +226,9 @@ struct StoppingSearch {
   }
 
   [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, const Result& result,
-                                                       lifeline::SetupContext& /*context*/) const {
-    const Round next_round{round.index + 1, round.earlier_result + result};
+                                                       lifeline::SetupContext& context) const {
+    const Round next_round{round.index + 1, round.earlier_result + result,
+                           mode.ends_with("set-up") ? Record("best").read(context).value.value_or(0) : 0};
     return next_round.index < round_count ? std::optional(next_round) : std::nullopt;
   }
 

@@ -160,7 +160,21 @@ def test_destructor_that_exceeds_the_leave_timeout_is_reported(cluster, log_path
     assert "--leave-timeout-ms" in node.read_stderr()
 
 
-def test_round_that_prunes_by_the_value_of_an_abandoned_task_fails(cluster, log_path):
-    node = cluster.start_node("read-after-finish", 100, log_path, "--rounds", 2, worker_count=2)
+@pytest.mark.usefixtures("select_worker_kind")
+@pytest.mark.parametrize("mode", ["read-after-finish", "register-after-finish"])
+def test_round_does_not_prune_by_the_value_of_an_abandoned_task(cluster, log_path, mode):
+    node = cluster.start_node(mode, 100, log_path, "--rounds", 2, worker_count=2)
+    node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == 100
+
+
+def test_rounds_after_a_finish_may_read_records_that_abandoned_tasks_keep_updating(cluster, log_path):
+    node = cluster.start_node("update-until-finish", 10, log_path, "--rounds", 40, worker_count=2)
+    node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == 20 * 10
+
+
+def test_round_that_prunes_by_an_abandoned_value_that_set_up_code_has_read_fails(cluster, log_path):
+    node = cluster.start_node("read-after-finish-and-set-up", 100, log_path, "--rounds", 2, worker_count=2)
     node.assert_exit_code(1)
     assert "rolled_back_update_read" in cluster.read_result()["error"]

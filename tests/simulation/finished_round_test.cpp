@@ -87,6 +87,45 @@ TEST_P(FinishRules, UpdatesOfAbandonedTasksLeaveNoProvisionalValue) {
   }
 }
 
+TEST_P(FinishRules, NextRoundReadsNoValueOfAnAbandonedTask) {
+  get_settings().workload.phase_task_counts.push_back(20'000'000);
+  get_settings().job.object_shard_count = 1;
+  start_nodes(6);
+  const auto find_home = [this] {
+    const ShardConfig& shard = *std::ranges::find(get_view().shards, ShardKind::objects, &ShardConfig::kind);
+    return &get_cluster().get_process(shard.get_primary());
+  };
+  Process& writer = *get_non_voters().back();
+  std::optional<WorkerAccess> task(writer.get_objects().get_gateway());
+  const auto run_call = [&](Opcode opcode, Bytes argument, bool is_guarded_read) {
+    CallPointer call = make_call({.address = make_address("record")}, get_type_id<ModelRecord>(), opcode,
+                                 std::move(argument));
+    call->is_guarded_read = is_guarded_read;
+    task->start_call(call, false);
+    wait_until([&] { return call->is_done != 0; });
+    return call;
+  };
+  const Bytes abandoned_record = encode(ModelRecord{100, 1});
+  const Bytes later_record = encode(ModelRecord{50, 2});
+  task->begin_phase({.index = 0});
+  run_call(Opcode::combine, abandoned_record, false);
+  wait_until([&] { return get_view().phase.index == 1; });
+  get_cluster().run_for(100ms);
+
+  Process& reader = &writer != find_home() ? writer : *get_non_voters().front();
+  task.emplace(reader.get_objects().get_gateway());
+  task->begin_phase({.index = 1});
+  EXPECT_EQ(run_call(Opcode::read, {}, true)->status, CallStatus::not_found);
+  run_call(Opcode::combine, later_record, false);
+  ASSERT_NE(find_home(), &reader);
+  get_faults().crash_processes({find_home()}, CloseMode::reset);
+  EXPECT_EQ(run_call(Opcode::read, {}, true)->result, later_record);
+  EXPECT_EQ(run_call(Opcode::read, {}, false)->result, abandoned_record);
+  // The checkers know the result of a finish only in the last round, so this one does not run to its end.
+  get_cluster().run_for(3s);
+  EXPECT_FALSE(get_view().has_ended());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FinishRules, get_scenario_seeds());
 
 }  // namespace

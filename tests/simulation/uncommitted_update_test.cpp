@@ -1,6 +1,7 @@
 // The named scenarios of rules R220 and R221: no repeated task undoes the update of a client.
 #include <set>
 
+#include "../unit/known_issue.hpp"
 #include "client_scenario.hpp"
 #include "model/model_workers.hpp"
 #include "wire/user_code.hpp"
@@ -208,6 +209,33 @@ TEST_P(UncommittedUpdate, R220OperationOfTheUserWaitsOnlyIfTheRepetitionWouldUnd
   EXPECT_TRUE(is_waiting(erasure));
   commit_task();
   wait_for_result(erasure);
+}
+
+TEST_P(UncommittedUpdate, WriteSucceedsWhileTasksKeepUpdating) {
+  run_task_update(Opcode::update_min, 3);
+  const CallPointer write = start_call(0, Opcode::write, encode(100L));
+  while (is_waiting(write)) {
+    const Bytes confirmations = get_task().take_deferred_updates();
+    run_task_update(Opcode::update_min, 3);
+    deliver_confirmations(confirmations);
+  }
+  expect_known_issue(write->status == CallStatus::uncommitted_update, "one update is always uncommitted");
+}
+
+TEST_P(UncommittedUpdate, WriteSucceedsAfterTheRepetitionOfMoreUpdatesThanTheListHolds) {
+  const auto run_task = [this] {
+    for (int count = 0; count < 400; ++count) {
+      run_task_update(Opcode::update_min, 3);
+    }
+  };
+  run_task();
+  roll_back_task();
+  run_task();
+  commit_task();
+  const CallPointer write = start_call(0, Opcode::write, encode(100L));
+  wait_until([&] { return write->is_done != 0; });
+  expect_known_issue(write->status == CallStatus::uncommitted_update,
+                     "no repetition confirms an update that was only counted");
 }
 
 TEST_P(UncommittedUpdate, R220UpdateFailsWithoutEffectAtTheTimeout) {

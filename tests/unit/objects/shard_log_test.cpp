@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../known_issue.hpp"
 #include "lifeline/global_ref.hpp"
 #include "object_store/journal_replay.hpp"
 #include "object_store/object_state.hpp"
@@ -286,6 +287,15 @@ TEST_F(ShardLogTest, ReplayHasTheAddsOfClientsAndNotThoseOfTasks) {
   sum_.add(client_, 100);
   EXPECT_EQ(restart_from(2), 0);
   EXPECT_EQ(sum_.read(client_), 211);
+}
+
+TEST_F(ShardLogTest, ReplayRestoresAnAddThatFitsOnlyAfterTheAddOfATask) {
+  sum_.add(client_, INT64_MAX - 50);
+  save_snapshot();
+  sum_.add(job_, -100);
+  sum_.add(client_, 100);
+  expect_known_issue(client_.required_snapshot <= 2 && restart_from(2) == 1,
+                     "the replay of a client's add overflows without the unsaved add of a task");
 }
 
 TEST_F(ShardLogTest, ReplayRepeatsTheReadOfALargeFloatingPointHistogram) {

@@ -29,6 +29,29 @@ def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     assert document["result"] == 1
 
 
+def run_round_after_finish(cluster, mode):
+    """Return the result document of a job whose second round adds 100 unless it sees an abandoned value."""
+    cluster.program = "stopping-search"
+    mode = mode if HAS_TRIGGER else "read-after-finish"
+    cluster.start_node(mode, 100, cluster.directory / "steps", "--rounds", 2, worker_count=2)
+    return cluster.wait_for_result()
+
+
+@mark_known_issue("set-up code reads the value of an abandoned task, since it may be the answer", True)
+def test_set_up_code_passes_no_abandoned_value_as_a_bound(cluster):
+    document = run_round_after_finish(cluster, "bound-from-set-up")
+    is_exact_or_refused = document["state"] == "failed" or document["result"] == 100
+    assert_promise(is_exact_or_refused, document, document["result"] == 0)
+
+
+@mark_known_issue("tasks cannot omit a value that set-up code has read", True)
+def test_task_may_read_an_abandoned_value_after_set_up_code(cluster):
+    document = run_round_after_finish(cluster, "read-after-finish-and-set-up")
+    is_known_error = document.get("error", "").startswith("rolled_back_update_read")
+    assert_promise(document["state"] == "finished", document, is_known_error)
+    assert document["result"] == 100
+
+
 def assert_joiner_is_admitted(cluster):
     joiner = cluster.start_node(worker_count=1)
 
