@@ -107,6 +107,7 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   constants_.clear();
   confirmations_.clear();
   next_publication_.reset();
+  latest_creation_.reset();
   generation_ = generation;
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
@@ -129,6 +130,7 @@ WorkerAccess::CacheScope WorkerAccess::exchange_cache_scope(CacheScope scope) {
 Bytes WorkerAccess::take_deferred_updates() {
   Bytes batch = ObjectAccess::take_deferred_updates();
   next_publication_.reset();
+  latest_creation_.reset();
   if (confirmations_.take_updates(batch)) {
     gateway_->request_checkpoint();
   }
@@ -138,6 +140,25 @@ Bytes WorkerAccess::take_deferred_updates() {
 void WorkerAccess::announce_confirmation() {
   if (wait_listener_ != nullptr && confirmations_.is_empty()) {
     wait_listener_->end_batch();
+  }
+}
+
+// R28: the initial value of a register is often neutral, and so is not provisional. An update with that value
+// shows that it is not, but would have no effect. So the task first repeats the creation as a provisional
+// one.
+void WorkerAccess::track_creation(const CallPointer& call) {
+  const ObjectAddress address = remove_home(call->key.address);
+  if (call->opcode == Opcode::create && !is_record_type(call->type)) {
+    latest_creation_ = {call, address, get_value_key(call->type, call->argument)};
+  } else if ((call->opcode == Opcode::update_min || call->opcode == Opcode::update_max) && latest_creation_ &&
+             latest_creation_->address == address) {
+    const auto [creation, unused_address, value_key] = std::exchange(latest_creation_, {}).value();
+    if (creation->is_done != 0 && creation->status == CallStatus::ok &&
+        value_key == get_value_key(call->type, call->argument)) {
+      const CallPointer repetition = make_call(call->key, call->type, Opcode::create, call->argument);
+      make_call_provisional(*repetition, *proposer_);
+      gateway_->submit_call(generation_, repetition);
+    }
   }
 }
 
@@ -229,6 +250,7 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
     return;
   }
   if (!is_set_up && proposer_) {
+    track_creation(call);
     track_provisional_value(*call);
     track_uncommitted_update(*call);
   }

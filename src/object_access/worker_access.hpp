@@ -73,6 +73,7 @@ class WorkerAccess : public ObjectAccess {
   /// Returns whether the node's pages have completed `call`.
   bool complete_from_pages(Call& call);
   void submit_set_up_call(const CallPointer& call);
+  void track_creation(const CallPointer& call);
   void track_provisional_value(Call& call);
   void track_uncommitted_update(Call& call);
   /// Precedes every addition to `confirmations_`.
@@ -93,6 +94,12 @@ class WorkerAccess : public ObjectAccess {
   std::uint64_t generation_ = 0;
   std::optional<Proposer> proposer_;
   ConfirmationLog confirmations_;
+  struct Creation {
+    CallPointer call;
+    ObjectAddress address;  ///< Without the home index.
+    std::uint64_t value_key = 0;
+  };
+  std::optional<Creation> latest_creation_;  ///< Of an object that is no record, since the last publication.
   struct NextPublication {
     std::uint64_t id = 0;
     std::size_t hashed_byte_count = 0;

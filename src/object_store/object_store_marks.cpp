@@ -101,11 +101,13 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
   }
   const BytesView state = find_object(operation.key).value().state;
   const bool has_changed = state != previous_state;
+  // A task sends this only after it has created the register with that value.
+  const bool is_register_creation = opcode == Opcode::create && !is_record;
   if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
-      (has_changed || previous_mark)) {
+      (has_changed || previous_mark || is_register_creation)) {
     if (is_record) {
       history.opcode = Opcode::combine;
-    } else if (history.opcode != opcode || !is_number_type(operation.type)) {
+    } else if (is_register_creation || history.opcode != opcode || !is_number_type(operation.type)) {
       history.opcode.reset();
     }
     history.has_omitted_value = false;

@@ -136,6 +136,9 @@ struct ScriptedSearch {
         context.add(1);
       }
       block_first_caller();
+    } else if (script.starts_with("created_register")) {
+      prune_by_created_register(context);
+      block_first_caller();
     } else if (script == "fallible_add") {
       const lifeline::GlobalRef<lifeline::Accumulator<FallibleSum>> sum("sum");
       sum.create(context, {}, lifeline::Home{static_cast<std::uint32_t>(count)}).add(context, Integer{1});
@@ -160,6 +163,23 @@ struct ScriptedSearch {
         context.spawn({Kind::leaf, index});
       }
     }
+  }
+
+  /// Adds 1 unless the register exists.
+  void prune_by_created_register(Context& context) const {
+    const lifeline::GlobalRef<lifeline::Register<Integer>> best("best");
+    constexpr Integer cost = 5;
+    try {
+      if (best.read(context) <= cost) {
+        return;
+      }
+    } catch (const lifeline::ObjectError&) {
+      best.create(context, cost);
+    }
+    if (script != "created_register_without_update") {
+      best.update_min(context, cost);
+    }
+    context.add(1);
   }
 
   /// The first execution returns once it sees the proposal of the second, and the second only after that.

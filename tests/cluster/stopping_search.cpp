@@ -60,7 +60,8 @@ struct StoppingSearch {
     arguments.add(
         "mode",
         "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, read-after-finish, "
-        "read-after-finish-and-set-up, bound-from-set-up, register-after-finish, update-until-finish, "
+        "read-after-finish-and-set-up, bound-from-set-up, register-after-finish, witness-after-finish, "
+        "update-until-finish, "
         "restart, restart-with-count, restart-with-sibling, restart-with-count-and-sibling or "
         "double-register",
         mode);
@@ -85,7 +86,7 @@ struct StoppingSearch {
     } else if (mode == "finish-after-keys") {
       run_keyed_task(task, context);
     } else if (mode.starts_with("read-after-finish") || mode == "bound-from-set-up" ||
-               mode == "register-after-finish") {
+               mode == "register-after-finish" || mode == "witness-after-finish") {
       run_record_task(task, context);
     } else if (mode == "update-until-finish") {
       run_updating_task(task, context);
@@ -165,10 +166,13 @@ struct StoppingSearch {
   void run_record_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
     const Record best("best");
     const lifeline::GlobalRef<lifeline::Register<std::uint64_t>> maximum("maximum");
+    const lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t, std::string>> solution("solution");
     const bool uses_register = mode == "register-after-finish";
     if (context.get_round().index > 0) {
       std::uint64_t bound = context.get_round().bound;
-      if (mode != "bound-from-set-up") {
+      if (mode == "witness-after-finish") {
+        bound = solution.read(context).value.value_or(0);
+      } else if (mode != "bound-from-set-up") {
         bound = uses_register ? maximum.read(context) : best.read(context).value.value_or(0);
       }
       context.add(bound < step_count ? step_count : 0);
@@ -181,6 +185,7 @@ struct StoppingSearch {
         maximum.update_max(context, step_count);
       } else {
         best.update(context, step_count);
+        solution.update(context, step_count, "witness");
       }
       const std::ofstream gate(log_path + ".gate");
       std::this_thread::sleep_for(1h);

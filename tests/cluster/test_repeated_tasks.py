@@ -7,6 +7,7 @@ import time
 import pytest
 
 from processes import BIN_DIRECTORY, wait_until
+from scripted_job import start_script, wait_for_blocked_task
 
 PROGRAM = "lifeline-repeated-search"
 OPTIMUM = [0, 105]
@@ -90,6 +91,18 @@ def test_read_of_a_rolled_back_update_fails_the_job(cluster, pattern, name):
     proposer, _ = start_blocked_proposer(cluster, pattern)
     cluster.kill_nodes([proposer])
     assert_failed_for_object(cluster, name)
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_update_with_the_value_of_the_creation_is_guarded(cluster, has_crash):
+    start_script(cluster, 5, "created_register")
+    node = wait_for_blocked_task(cluster)
+    cluster.kill_nodes([node] if has_crash else [])
+    (cluster.directory / "release").touch()
+    if has_crash:
+        assert_failed_for_object(cluster, "best")
+    else:
+        assert cluster.wait_for_result()["result"] == 1
 
 
 def test_read_of_a_rolled_back_update_is_detected_after_a_restart(cluster):

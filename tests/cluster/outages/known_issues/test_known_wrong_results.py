@@ -21,6 +21,13 @@ def test_visited_mark_in_a_table_gives_no_wrong_result(cluster):
     assert_promise(is_exact_or_refused, document, document["result"] == 0)
 
 
+@mark_known_issue("the value with which a task creates a register is not provisional", True)
+def test_pruning_by_the_initial_value_of_a_register_gives_no_wrong_result(cluster):
+    document = crash_blocked_task(cluster, "created_register_without_update")
+    is_exact_or_refused = document["state"] == "failed" or document["result"] == 1
+    assert_promise(is_exact_or_refused, document, document["result"] == 0)
+
+
 @mark_known_issue("a store of the value that the task has just read does not confirm that value", False)
 def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     document = crash_blocked_task(cluster, "strict_pruning")
@@ -40,6 +47,13 @@ def run_round_after_finish(cluster, mode):
 @mark_known_issue("set-up code reads the value of an abandoned task, since it may be the answer", True)
 def test_set_up_code_passes_no_abandoned_value_as_a_bound(cluster):
     document = run_round_after_finish(cluster, "bound-from-set-up")
+    is_exact_or_refused = document["state"] == "failed" or document["result"] == 100
+    assert_promise(is_exact_or_refused, document, document["result"] == 0)
+
+
+@mark_known_issue("in a search with rounds, no read of a record with a witness is guarded", True)
+def test_read_of_a_record_with_a_witness_is_guarded_unless_set_up_code_reads_it(cluster):
+    document = run_round_after_finish(cluster, "witness-after-finish")
     is_exact_or_refused = document["state"] == "failed" or document["result"] == 100
     assert_promise(is_exact_or_refused, document, document["result"] == 0)
 
