@@ -23,6 +23,9 @@ An object that cannot be restored, such as a data frame with a new column, keeps
 A cached value that the first call has computed is discarded if it has changed, or if it holds an object of a library, whose changes no snapshot shows. Its snapshots are released, or each return would leak a solver.
 It stays if tasks have copies of its instances, which must remain equal to those.
 
+A tester then [split scratch memory from a calculator](bugs/python-returning-worker-splits-scratch.md) that a task had cached. So a return first looks for an object that it would replace, and that other cached values, changed objects, global variables or a `functools.cache` still reach.
+If there is one, it uses the fourth option, with that one's gaps. Undoing what the tasks have filled too was rejected, since nothing can undo their `functools.cache`.
+
 ## Cost and limits
 
-Each return restores the changed objects, and creates a lazy solver again. Global variables are not restored, nor is the position of `set.pop`, and a container that gets both a skipped and a repeated change loses the skipped one.
+Each return walks the objects that the process has created in its searches, restores the changed objects, and creates a lazy solver again. Global variables are not restored, nor is the position of `set.pop`, and a container that gets both a skipped and a repeated change loses the skipped one.

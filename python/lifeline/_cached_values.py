@@ -7,7 +7,7 @@ from typing import Any
 from . import _native
 from ._copying import Category, equal_copies, select_category
 from ._reduction import SCALAR_TYPE_SET, get_namespace, get_type_traits, is_exact_array
-from ._references import initial_objects, list_parts
+from ._references import CachedProperty, initial_objects, list_parts
 from ._restoration import capture_parts, restore_parts
 
 MAX_CAPTURED_PART_COUNT = 1000  # Of one value.
@@ -37,19 +37,29 @@ def has_hidden_state(value: Any) -> bool:
     return is_reducible or not get_type_traits(type(value)).has_exact_reduction
 
 
-def discard_cached_value(owner: Any, name: str) -> None:
-    """Make the next use compute it again if it may have changed, unless tasks know its instances."""
-    entry = initial_objects.cached_properties.get((id(owner), name))
-    if entry is None or get_namespace(owner).get(name) is not entry.value:
-        return
+def needs_discarding(entry: CachedProperty) -> bool:
+    """Whether its value may have changed, unless tasks know its instances."""
+    if get_namespace(entry.owner).get(entry.name) is not entry.value:
+        return False
     instance_ids = set(map(id, entry.instances))
     if not instance_ids.isdisjoint(map(id, equal_copies.originals.values())) or any(
         select_category(type(instance)) is Category.FROZEN_INSTANCE for instance in entry.instances
     ):
-        return
+        return False
     is_changed = _native.list_changed_objects([entry.value])
-    if is_changed or any(map(has_hidden_state, list_own_objects(entry.value))):
-        del get_namespace(owner)[name]
+    return bool(is_changed) or any(map(has_hidden_state, list_own_objects(entry.value)))
+
+
+def select_discarded_keys(keys: Iterable[tuple[int, str]]) -> list[tuple[int, str]]:
+    entries = initial_objects.cached_properties
+    return [key for key in keys if key in entries and needs_discarding(entries[key])]
+
+
+def discard_cached_values(keys: Iterable[tuple[int, str]]) -> None:
+    """Make the next use compute each again."""
+    for key in filter(initial_objects.cached_properties.__contains__, keys):
+        owner, name, *_ = initial_objects.cached_properties[key]
+        get_namespace(owner).pop(name, None)
         initial_objects.remove_cached_value(owner, name)
 
 

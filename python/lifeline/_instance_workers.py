@@ -5,12 +5,13 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from . import _native
-from ._cached_values import discard_cached_value
+from ._cached_values import discard_cached_values, select_discarded_keys
 from ._changes import MISSING, is_library_object, list_assigned_attributes, list_initial_attributes
 from ._copying import Category, select_category
 from ._description import Describer
 from ._errors import InputError
 from ._pickling import definition_names
+from ._reachability import collect_mutable_ids, list_referents
 from ._reduction import list_attributes
 from ._references import initial_objects
 from ._restoration import (
@@ -20,6 +21,7 @@ from ._restoration import (
     restore_object,
     restore_parts,
 )
+from ._user_code import get_user_code
 
 
 class Change(NamedTuple):
@@ -29,10 +31,9 @@ class Change(NamedTuple):
 
 Key = tuple[int, str | None]  # The id of the object, and the name.
 Changes = dict[Key, Change]
+CachedKeys = list[tuple[int, str]]  # Of `initial_objects.cached_properties`.
 
-# By the id of the search: what its first call has changed, and the owner and the name of each
-# `cached_property` that this call has filled.
-first_calls: dict[int, tuple[Changes, list[tuple[Any, str]]]] = {}
+first_calls: dict[int, tuple[Changes, CachedKeys]] = {}  # What each has changed, by the id of the search.
 
 
 def list_changes(roots: Iterable[Any]) -> Changes:
@@ -104,12 +105,11 @@ def compute_digest(change: Change) -> str:
     return describer.describe_value(capture_state(change), "").compute_digest()
 
 
-def repeat_call(make_worker: Callable[[], Any], changes: Changes, properties: list[tuple[Any, str]]) -> Any:
+def repeat_call(make_worker: Callable[[], Any], changes: Changes, cached_keys: CachedKeys) -> Any:
     """A change must stay if the call skips it, as by a `functools.cache`, or if it cannot be undone."""
 
     def prepare_call(kept_keys: set[Key]) -> None:
-        for owner, name in properties:
-            discard_cached_value(owner, name)
+        discard_cached_values(cached_keys)
         undo_changes({key: change for key, change in changes.items() if key not in kept_keys})
         for key in kept_keys - fixed_keys:
             restore_state(changes[key], states[key])
@@ -145,13 +145,58 @@ def repeat_call(make_worker: Callable[[], Any], changes: Changes, properties: li
         kept_keys = kept_keys - repeated_keys
 
 
+def list_held_objects(change: Change) -> list[Any]:
+    """Unlike a reduction, it omits weak references."""
+    return list_referents(change.changed_object) if change.name is None else [capture_state(change)]
+
+
+def has_surviving_reference(search: Any, changes: Changes, cached_keys: CachedKeys) -> bool:
+    """Whether something that is not undone, such as a cache of a task, holds an object that would be."""
+    entries = initial_objects.cached_properties
+    values = [*map(list_held_objects, changes.values()), *(entries[key].value for key in cached_keys)]
+    created_ids = collect_mutable_ids(values)
+    search_type: Any = type(search)
+    code = get_user_code(search_type)
+    functions = code.collect_functions(dir(search_type))
+    namespaces = [*(item.__globals__ for item in functions), *code.namespaces, *map(vars, code.classes)]
+    other_changes = list_changes(
+        value for value in initial_objects.objects.values() if id(value) in initial_objects.references
+    )
+    survivors = [
+        *(entries[key].value for key in entries.keys() - cached_keys),
+        *(list_held_objects(other_changes[key]) for key in other_changes.keys() - changes.keys()),
+        *(value for namespace in namespaces for name, value in namespace.items() if name[:2] != "__"),
+    ]
+    return not created_ids.isdisjoint(collect_mutable_ids(survivors))
+
+
+def is_lazy(change: Change) -> bool:
+    """Whether it fills an attribute that was None or absent."""
+    initial = list_initial_attributes(change.changed_object).get(change.name) if change.name else True
+    return initial is None or initial is MISSING
+
+
+def repeat_call_in_place(make_worker: Callable[[], Any], changes: Changes) -> Any:
+    """Keep the objects that the first call has created, and undo only the changes that accumulate."""
+    digests = {key: compute_digest(change) for key, change in changes.items() if not is_lazy(change)}
+    worker = make_worker()
+    if repeated_keys := [key for key, digest in digests.items() if compute_digest(changes[key]) != digest]:
+        del worker
+        undo_changes({key: changes[key] for key in repeated_keys})
+        return make_worker()
+    return worker
+
+
 def make_instance_worker(search: Any, make_worker: Callable[[], Any]) -> Any:
     if id(search) in first_calls:
-        changes, properties = first_calls[id(search)]
-        return repeat_call(make_worker, changes, properties) if changes or properties else make_worker()
+        changes, cached_keys = first_calls[id(search)]
+        if not (cached_keys := select_discarded_keys(cached_keys)) and not changes:
+            return make_worker()
+        if has_surviving_reference(search, changes, cached_keys):
+            return repeat_call_in_place(make_worker, changes)
+        return repeat_call(make_worker, changes, cached_keys)
     earlier_keys, earlier_count = list_changes([search]).keys(), len(initial_objects.cached_properties)
     worker = make_worker()
     changes = {key: change for key, change in list_changes([search]).items() if key not in earlier_keys}
-    entries = list(initial_objects.cached_properties.values())[earlier_count:]
-    first_calls[id(search)] = changes, [(entry.owner, entry.name) for entry in entries]
+    first_calls[id(search)] = changes, list(initial_objects.cached_properties)[earlier_count:]
     return worker

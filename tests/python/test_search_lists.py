@@ -373,3 +373,48 @@ def test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search():
     assert list_results(lifeline.run([ConfiguredRoot(), ConfiguredRoot()], workers=1)) == [18, 18]
     assert lifeline.run(ConfiguredRoot(), workers=1).result == 18
     assert lifeline.run(ConfiguredRound(), workers=1).result == 18
+
+
+class LinkedScratch(lifeline.Search):
+    """`make_worker` creates scratch memory, and the task a view of it that outlasts the worker."""
+
+    cached_scratch = functools.cached_property(lambda self: numpy.zeros(1, int))
+    cached_view = functools.cached_property(lambda self: self.get_scratch()[:])
+
+    def __init__(self, is_cached, holder):
+        self.is_cached, self.holder, self.scratch, self.view, self.terms = is_cached, holder, None, None, []
+
+    def make_root(self):
+        return 0
+
+    def get_scratch(self):
+        if self.is_cached:
+            return self.cached_scratch
+        self.scratch = numpy.zeros(1, int) if self.scratch is None else self.scratch
+        return self.scratch
+
+    @functools.cache
+    def get_memoized_view(self):
+        return self.get_scratch()[:]
+
+    def get_view(self):
+        if self.holder == "attribute":
+            self.view = self.get_scratch()[:] if self.view is None else self.view
+            return self.view
+        return self.cached_view if self.holder == "property" else self.get_memoized_view()
+
+    def prepare_scratch(self):
+        self.terms.append(1)
+        return self.get_scratch()
+
+    def execute(self, task, context):
+        for weight in (1, 2, 4):
+            scratch = make_instance_worker(self, self.prepare_scratch)
+            scratch[0] = weight * sum(self.terms)
+            context.add(int(self.get_view()[0]))
+
+
+@pytest.mark.parametrize("holder", ["property", "attribute", "memo"])
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_further_call_of_make_worker_keeps_an_object_that_a_task_has_linked(is_cached, holder):
+    assert lifeline.run(LinkedScratch(is_cached, holder), workers=1, compare_with_caller=False).result == 7
