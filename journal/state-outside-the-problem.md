@@ -57,7 +57,7 @@ The node needs it for `combine`. Calling it there always would run a solver that
 | Run such a program in worker processes | Not built. It would be exact, but the node selects them before any user code has run. |
 | **Each worker calls it, as in 0.4.0. If the first call has an effect on the process, later ones run between batches, and a trial refuses one that changes the outcome of tasks** | Chosen. It needs no knowledge of the state's type, and refuses only what has shown a wrong result. |
 
-The pause makes a `make_root` right that clears and refills a table, or seeds `rand` and draws. No comparison of values shows the first, since it leaves the same bytes.
+The pause makes a `make_root` right that clears and refills a table. No comparison of values shows that, since it leaves the same bytes.
 A worker's `TaskScope` lasts for its whole chunk, so the pause counts batches instead. A blocked task does not count, since it may need the permit of a paused worker. The wait ends after 2 s, because each new worker would otherwise wait for leaves of minutes.
 
 The trial precedes the second call of a process, and runs only if a forked repetition has an effect again. Two children run the same number of tasks from the root, one of them with two further calls of `make_root`, and a third excludes an outcome that varies by itself.
@@ -111,6 +111,13 @@ With rounds, a forked child first ran the start of the job to find a draw. It mi
 | Restore the state of the problem before each call | Not built. Random restarts would draw the same number in each round. |
 | A private generator for these calls | Not built. An `srand` in `make_root` would no longer reach the tasks. |
 | **The encoded round ends with the states, which a process restores at its first call of a generator** | Chosen. One process draws as in 0.4.0. Set-up code in a process that has missed the round first repeats its `make_root` in a forked child. A round grows by about 150 bytes, and only in a program that draws there. |
+
+| Option for repeated and concurrent calls of `make_root`, and for instances | Outcome |
+|---|---|
+| Refuse a `make_root` with moves whose draws change the outcome | Replaced after one commit. It missed a job with one worker, and `thread_local` tables. |
+| A generator for each thread | Not built. A seed of `make_search` would no longer reach tasks on one worker. |
+| A generator for each instance, under a lock for each batch | Not built. Tasks that draw would run one at a time. |
+| **A call takes a lock at its first use of a generator, and starts from the states of the first call** | Chosen. A program that does not draw pays nothing. |
 
 | Option for a seed from the clock | Outcome |
 |---|---|

@@ -294,10 +294,14 @@ class InstanceBag final : public WorkerBag {
     }
     piece_->program = instances_->acquire_program(piece_->header.index, is_shared());
     if (std::exchange(lacks_root_variables_, false) && !chunk.empty()) {
-      piece_->program->make_bag({}, &piece_->access)->load_chunk({});
+      call_make_root([&] { piece_->program->make_bag({}, &piece_->access)->load_chunk({}); });
     }
     piece_->bag = piece_->program->make_bag({}, &piece_->access);
-    piece_->bag->load_chunk(chunk);
+    call_make_root([&] { piece_->bag->load_chunk(chunk); });
+  }
+
+  void call_make_root(const std::function<void()>& make_root) const {
+    instances_->call_make_root(piece_->header.index, make_root);
   }
 
   void check_features() const {

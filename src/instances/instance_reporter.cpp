@@ -4,7 +4,9 @@
 #include <fmt/ranges.h>
 
 #include "instances/instance_report.hpp"
+#include "instances/instance_thread.hpp"
 #include "lifeline/detail/parallel_loop.hpp"
+#include "object_access/worker_access.hpp"
 #include "os/system.hpp"
 #include "storage/progress_file.hpp"
 #include "wire/invariant.hpp"
@@ -23,6 +25,21 @@ constexpr Duration construction_credit_duration = std::chrono::seconds(2);
 /// Returns nothing if the instance has ended.
 std::optional<BoundRank> find_pending_bound(const InstanceResult& result) {
   return result.line.empty() ? result.ledger.find_pending_bound() : std::nullopt;
+}
+
+/// Calls `function` on a thread that has the thread_local variables of the instance's `make_root`.
+void call_after_root(const InstanceSet& instances, InstanceIndex index, const Program& program,
+                     const std::function<void()>& function) {
+  if (!instances.needs_instance_threads()) {
+    return function();
+  }
+  InstanceThread().call_function([&] {
+    const std::unique_ptr<WorkerService> service = make_sequential_access();
+    service->begin_phase({});
+    const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
+    instances.call_make_root(index, [&] { bag->load_chunk({}); });
+    function();
+  });
 }
 
 }  // namespace
@@ -115,7 +132,9 @@ std::string InstanceReporter::format_line(InstanceIndex index, const InstanceRes
   }
   std::string line;
   try {
-    line = format_finished_line(index, result, *instances_->acquire_program(index, false));
+    const std::shared_ptr<const Program> program = instances_->acquire_program(index, false);
+    call_after_root(*instances_, index, *program,
+                    [&] { line = format_finished_line(index, result, *program); });
   } catch (...) {
     line = format_failed_line(index);
   }
@@ -145,8 +164,11 @@ std::string InstanceReporter::add_bounds(std::string text, InstanceIndex index, 
       return text;
     }
     programs[index] = program;
-    return add_progress_members(text, program->find_progress_reporter()->report_progress(
-                                          {}, result.results.combine_parts(*program), {pending_bound}));
+    call_after_root(*instances_, index, *program, [&] {
+      text = add_progress_members(text, program->find_progress_reporter()->report_progress(
+                                            {}, result.results.combine_parts(*program), {pending_bound}));
+    });
+    return text;
   } catch (...) {
     return text;  // The end of the instance runs the same code, and reports its error.
   }

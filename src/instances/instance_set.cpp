@@ -5,6 +5,7 @@
 #include <set>
 
 #include "os/system.hpp"
+#include "program/generator_states.hpp"
 #include "program/instance_verification.hpp"
 #include "program/search_fingerprint.hpp"
 #include "wire/hash.hpp"
@@ -102,7 +103,7 @@ void InstanceSet::verify_task_writes() const {
 std::uint64_t InstanceSet::compute_fingerprint(InstanceIndex index, ProblemRole role) const {
   const std::shared_ptr<const Program> program = make_program(index, role);
   try {
-    program->construct_search();
+    construct_search(index, *program);
   } catch (...) {
     return 0;  // The instance fails alone. A node on which only this has happened is refused.
   }
@@ -116,11 +117,32 @@ std::optional<std::uint64_t> InstanceSet::find_fingerprint() const {
 
 std::shared_ptr<const Program> InstanceSet::acquire_program(InstanceIndex index, bool is_recurring) const {
   std::shared_ptr<const Program> program = find_or_make_program(index, is_recurring);
-  program->construct_search();
+  construct_search(index, *program);
   if (const char* const feature = program->find_instance_conflict()) {
     throw InputError(describe_instance_conflict(feature));
   }
   return program;
+}
+
+// Each instance draws the numbers that it would draw as a job of its own.
+void InstanceSet::construct_search(InstanceIndex index, const Program& program) const {
+  const ExclusiveDraws draws([this] { restore_or_store_states(initial_generator_states_); });
+  program.construct_search();
+  if (draws.has_call()) {
+    const std::scoped_lock lock(mutex_);
+    if (programs_.contains(index)) {
+      generator_states_[index] = encode_generator_states(true, true);
+    }
+  }
+}
+
+void InstanceSet::call_make_root(InstanceIndex index, const std::function<void()>& make_root) const {
+  const ExclusiveDraws draws([&] {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = generator_states_.find(index);
+    restore_or_store_states(entry != generator_states_.end() ? entry->second : initial_generator_states_);
+  });
+  make_root();
 }
 
 bool InstanceSet::has_program(InstanceIndex index) const {
@@ -143,6 +165,7 @@ std::shared_ptr<const Program> InstanceSet::find_or_make_program(InstanceIndex i
     programs_.clear();
   } else if (programs_.size() >= purge_size_) {
     std::erase_if(programs_, [](const auto& entry) { return entry.second.expired(); });
+    std::erase_if(generator_states_, [this](const auto& entry) { return !programs_.contains(entry.first); });
     purge_size_ = (2 * programs_.size()) + 1;
   }
   std::shared_ptr<const Program> program = programs_[index].lock();

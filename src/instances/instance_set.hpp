@@ -40,12 +40,17 @@ class InstanceSet {
   /// cannot be an instance. If `is_recurring`, the program stays for a while after its last use.
   [[nodiscard]] std::shared_ptr<const Program> acquire_program(InstanceIndex index, bool is_recurring) const;
 
+  /// Calls `make_root` with the states of `rand` and `drand48` that the instance's `make_search` has left.
+  /// The caller must hold its program.
+  void call_make_root(InstanceIndex index, const std::function<void()>& make_root) const;
+
   /// Whether this process has the program of the instance, or is constructing it.
   [[nodiscard]] bool has_program(InstanceIndex index) const;
 
  private:
   [[nodiscard]] std::shared_ptr<Program> make_program(InstanceIndex index, ProblemRole role) const;
   [[nodiscard]] std::uint64_t compute_fingerprint(InstanceIndex index, ProblemRole role) const;
+  void construct_search(InstanceIndex index, const Program& program) const;
   [[nodiscard]] bool does_make_search_read() const;
   /// Returns the hash of their fingerprints.
   [[nodiscard]] std::uint64_t verify_other_instances(const InstanceVerification& verification,
@@ -61,9 +66,11 @@ class InstanceSet {
 
   mutable std::mutex sample_mutex_;
   mutable std::optional<TaskWriteDetector> task_write_detector_;  ///< Set before `fingerprint_`.
+  mutable Bytes initial_generator_states_;                        ///< Guarded by ExclusiveDraws.
   mutable std::mutex mutex_;  ///< Guards the fields below. No user code runs under it.
   mutable std::optional<std::uint64_t> fingerprint_;
   mutable std::map<InstanceIndex, std::weak_ptr<const Program>> programs_;
+  mutable std::map<InstanceIndex, Bytes> generator_states_;  ///< Of those whose `make_search` has used one.
   mutable std::size_t purge_size_ = 0;  ///< The size of `programs_` at which its expired entries are erased.
   mutable std::deque<std::shared_ptr<const Program>> recent_programs_;
 };

@@ -198,8 +198,13 @@ void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeS
       is_recorded = true;
     }
   }
-  if (has_nodes && !has_instances && !settings.is_job_check) {
-    verify_parser_initializers(program, problem);
+  if (has_nodes && !settings.is_job_check) {
+    if (has_instances) {  // The first line has selected the values.
+      verify_parser_initializers(*program.make_instance_program(ProblemRole::instance),
+                                 InstanceList::decode_list(problem).get_problem(0));
+    } else {
+      verify_parser_initializers(program, problem);
+    }
   }
   // Only the search can refuse an initial solution, which must precede the job.
   const bool is_required = has_initial_solution(program, values) && !has_instances;

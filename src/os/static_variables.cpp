@@ -324,7 +324,7 @@ std::optional<std::string> StaticVariables::find_changed_variable(
            hash_bytes(region.memory) != region.hash;
   };
   if (const auto variable = std::ranges::find_if(variables_, has_changed); variable != variables_.end()) {
-    return describe_variable(variable->variable_index);
+    return describe_variable(symbols_[variable->variable_index]);
   }
   const auto block = std::ranges::find_if(blocks_, [&](const Region& region) {
     if (!is_mapped(region.memory) || !has_changed(region)) {
@@ -335,7 +335,8 @@ std::optional<std::string> StaticVariables::find_changed_variable(
     const auto memory = HeapBlocks().find_block(address);
     return InitialMemory::find_stack(address) || (memory && memory->size() == region.memory.size());
   });
-  return block != blocks_.end() ? std::optional(describe_variable(block->variable_index)) : std::nullopt;
+  return block != blocks_.end() ? std::optional(describe_variable(symbols_[block->variable_index]))
+                                : std::nullopt;
 }
 
 std::string StaticVariables::find_symbol_name(const void* address) const {
@@ -345,11 +346,11 @@ std::string StaticVariables::find_symbol_name(const void* address) const {
 }
 
 std::optional<std::string> StaticVariables::find_unverifiable_variable() const {
-  return unverifiable_index_ ? std::optional(describe_variable(*unverifiable_index_)) : std::nullopt;
+  return unverifiable_index_ ? std::optional(describe_variable(symbols_[*unverifiable_index_]))
+                             : std::nullopt;
 }
 
-std::string StaticVariables::describe_variable(std::size_t index) const {
-  const ElfFile::Variable& symbol = symbols_[index];
+std::string describe_variable(const ElfFile::Variable& symbol) {
   if (symbol.name.empty()) {
     return fmt::format("a {} variable of this stripped executable",
                        symbol.is_thread_local ? "thread_local" : "static");

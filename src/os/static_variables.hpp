@@ -11,6 +11,9 @@
 
 namespace lifeline::detail {
 
+/// Returns a text such as "the static variable `x`".
+std::string describe_variable(const ElfFile::Variable& symbol);
+
 /// The values of the program's own writable static variables at one time, with the memory that they point to
 /// (journal/declared-derived-data.md).
 class StaticVariables {
@@ -79,7 +82,6 @@ class StaticVariables {
   static std::optional<StaticVariables> list_variables(Scope scope);
   static std::optional<StaticVariables> record_objects(Scope scope);
   void add_variable(const ElfFile::Variable& variable, std::uintptr_t base_address);
-  [[nodiscard]] std::string describe_variable(std::size_t index) const;
 
   std::vector<ElfFile::Variable> symbols_;
   std::vector<Region> variables_;

@@ -28,6 +28,8 @@ lifeline_add_layer(program
     spawn_comparison.cpp
     task_code.cpp
     task_scope.cpp
+    task_trial.cpp
+    thread_local_check.cpp
     thread_workers.cpp
     tree_sampler.cpp
     writer_detector.cpp

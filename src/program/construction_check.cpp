@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <utility>
 
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/search_program.hpp"
+#include "os/forked_call.hpp"
 #include "os/static_variables.hpp"
+#include "program/function_statics.hpp"
 #include "wire/runtime_section.hpp"
 
 namespace lifeline::detail {
@@ -43,9 +46,13 @@ class Verification {
 
   [[nodiscard]] bool has_private_draw() const { return has_private_draw_; }
 
+  void note_worker_roots() { has_worker_roots_ = true; }
+  [[nodiscard]] bool has_worker_roots() const { return has_worker_roots_; }
+
  private:
   std::array<bool, generator_count> is_private_{};  ///< The nodes lack the generator's state.
   bool has_private_draw_ = false;
+  bool has_worker_roots_ = false;
 };
 
 }  // namespace
@@ -55,13 +62,21 @@ void note_undeclared_search(bool is_undeclared) {
 }
 
 void note_generator_call(LibraryGenerator generator, bool is_seed) {
-  GeneratorScope::note_call();
+  if (!GeneratorScope::note_call()) {
+    return;
+  }
   const auto index = static_cast<std::size_t>(generator);
   if (current_verification != nullptr) {
     current_verification->note_call(index, is_seed);
   }
   if (!is_generator_changed[index]) {
     is_generator_changed[index] = true;
+  }
+}
+
+void note_worker_roots() {
+  if (current_verification != nullptr) {
+    current_verification->note_worker_roots();
   }
 }
 
@@ -94,6 +109,16 @@ bool verify_construction(Program& program, BytesView problem, bool has_nodes, bo
     if (is_required) {  // Otherwise the job reports it as its failure.
       throw;
     }
+  }
+  if (verification.has_private_generator() && !verification.has_private_draw() &&
+      verification.has_worker_roots()) {
+    const auto has_draw = [&] {
+      bool is_first_batch = true;
+      run_root_bag(get_bag_factory(program),
+                   [&](WorkerBag& /*bag*/) { return std::exchange(is_first_batch, false); });
+      return encode(verification.has_private_draw());
+    };
+    return call_in_forked_child(has_draw, {}) != encode(false);
   }
   // Any round may draw.
   const char* const conflict =

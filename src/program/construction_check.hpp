@@ -10,6 +10,9 @@ namespace lifeline::detail {
 /// Precedes each call that seeds `generator` or draws from it. Thread-safe.
 void note_generator_call(LibraryGenerator generator, bool is_seed);
 
+/// The search that is being constructed has moves, so only its first task calls `make_root`.
+void note_worker_roots();
+
 /// Nodes run `main` up to the first call of `run_main`, so they have the state of the generators at that
 /// time.
 void mark_initial_generators();

@@ -19,6 +19,7 @@
 #include "program/parser_check.hpp"
 #include "program/search_fingerprint.hpp"
 #include "program/single_thread.hpp"
+#include "program/thread_local_check.hpp"
 #include "wire/floating_point_environment.hpp"
 #include "wire/hash.hpp"
 
@@ -153,7 +154,10 @@ void call_with_static_check(const std::function<void()>& make_search, const std:
   if (!is_checked || StaticVariables::has_only_sections()) {
     // The threads of a node change the sections, so the process that has parsed the problem checks for all.
     const std::function<void()> check_sections = [&] { require_no_change(find_static_write(make_search)); };
-    call_and_publish_environment(is_checked && is_verifying_construction() ? check_sections : make_search,
+    const std::function<void()> record_thread_locals = [&] { call_with_thread_local_record(make_search); };
+    const std::function<void()>& unchecked_call =
+        role == ProblemRole::job ? record_thread_locals : make_search;
+    call_and_publish_environment(is_checked && is_verifying_construction() ? check_sections : unchecked_call,
                                  role);
     return make_root();
   }

@@ -25,7 +25,7 @@ constexpr int max_vector_depth = 8;
 
 /// Appends `memory` and the elements of its vectors to `regions`.
 std::optional<std::uint64_t> hash_memory(BytesView memory, const HeapBlocks& heap, int depth,
-                                         std::vector<BytesView>& regions) {
+                                         std::uintptr_t word_mask, std::vector<BytesView>& regions) {
   regions.push_back(memory);
   const std::uintptr_t address = get_address(memory.data());
   std::uint64_t hash = memory.size();
@@ -34,7 +34,7 @@ std::optional<std::uint64_t> hash_memory(BytesView memory, const HeapBlocks& hea
     const std::uintptr_t word = load_word(address + offset);
     const std::optional<BytesView> block = heap.find_block(word);
     if (!block) {
-      hash = hash_pair(hash, word);
+      hash = hash_pair(hash, word & word_mask);
       continue;
     }
     // A vector has pointers to its first element, to its end, and to the end of its capacity.
@@ -46,13 +46,13 @@ std::optional<std::uint64_t> hash_memory(BytesView memory, const HeapBlocks& hea
     // A map of one entry has three equal pointers.
     const bool is_vector = capacity > 0 && size <= capacity && capacity <= block->size();
     const auto elements =
-        is_vector ? hash_memory(block->substr(0, size), heap, depth + 1, regions) : std::nullopt;
+        is_vector ? hash_memory(block->substr(0, size), heap, depth + 1, word_mask, regions) : std::nullopt;
     if (!elements) {
       return std::nullopt;
     }
     hash = hash_pair(hash, *elements);
   }
-  return hash_pair(hash, hash_bytes(memory.substr(offset)));
+  return hash_pair(hash, hash_bytes(memory.substr(offset, word_mask == UINTPTR_MAX ? BytesView::npos : 1)));
 }
 
 /// Ends the process if the timer of `type` expires.
@@ -88,8 +88,9 @@ bool FunctionStatic::is_initialized() const {
   return std::atomic_ref(*reinterpret_cast<std::uint8_t*>(guard)).load(std::memory_order_acquire) != 0;
 }
 
-std::optional<std::uint64_t> FunctionStatic::hash_value(std::vector<BytesView>& regions) const {
-  return hash_memory(memory, HeapBlocks(), 0, regions);
+std::optional<std::uint64_t> FunctionStatic::hash_value(std::vector<BytesView>& regions,
+                                                        std::uintptr_t word_mask) const {
+  return hash_memory(memory, HeapBlocks(), 0, word_mask, regions);
 }
 
 std::vector<FunctionStatic> list_function_statics(
@@ -117,12 +118,16 @@ std::vector<FunctionStatic> list_function_statics(
   return statics;
 }
 
-void run_root_bag(const Program& program, const std::function<bool(WorkerBag&)>& should_continue) {
+BagFactory get_bag_factory(const Program& program) {
+  return [&program](WorkerService* service) { return program.make_bag({}, service); };
+}
+
+void run_root_bag(const BagFactory& make_bag, const std::function<bool(WorkerBag&)>& should_continue) {
   const FatalTimer cpu_timer(ITIMER_PROF, SIGPROF, max_cpu_duration);
   const FatalTimer elapsed_timer(ITIMER_REAL, SIGALRM, max_elapsed_duration);
   const std::unique_ptr<WorkerService> service = make_sequential_access();
   service->begin_phase({});
-  const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
+  const std::unique_ptr<WorkerBag> bag = make_bag(service.get());
   bag->load_chunk({});
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
@@ -134,7 +139,7 @@ void run_root_bag(const Program& program, const std::function<bool(WorkerBag&)>&
 bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables) try {
   std::optional<TrialClock> clock;
   bool has_finished = false;
-  run_root_bag(program, [&](const WorkerBag& bag) {
+  run_root_bag(get_bag_factory(program), [&](const WorkerBag& bag) {
     has_finished = bag.is_empty() || bag.has_finished_round();
     return !has_finished && !std::ranges::all_of(variables, &FunctionStatic::is_initialized) &&
            (clock ? *clock : clock.emplace()).get_duration() <= max_search_duration;

@@ -21,8 +21,9 @@ struct FunctionStatic {
   [[nodiscard]] bool is_initialized() const;
 
   /// Returns nothing unless the variable consists of numbers and vectors. Appends its memory to `regions`,
-  /// each owner before its elements.
-  [[nodiscard]] std::optional<std::uint64_t> hash_value(std::vector<BytesView>& regions) const;
+  /// each owner before its elements. Of each word, only the bits of `word_mask` count.
+  [[nodiscard]] std::optional<std::uint64_t> hash_value(std::vector<BytesView>& regions,
+                                                        std::uintptr_t word_mask = UINTPTR_MAX) const;
 };
 
 /// Measures the calling thread's CPU time, or a fifth of the elapsed time if that is more. So a loaded
@@ -42,12 +43,17 @@ using UseFinder = std::vector<VariableUse> (*)(std::vector<ElfFile::Variable>& v
 std::vector<FunctionStatic> list_function_statics(
     const std::function<bool(const std::uint64_t*)>& is_selected, UseFinder find_uses);
 
-/// For a forked child, which a long task or `make_search` ends. Runs the tasks of the first phase, one for
-/// each time that `should_continue` returns true.
-void run_root_bag(const Program& program, const std::function<bool(WorkerBag&)>& should_continue);
+using BagFactory = std::function<std::unique_ptr<WorkerBag>(WorkerService*)>;
 
-/// The same until all `variables` are initialized, or for 100 ms. Returns whether the search has finished or
-/// failed before that.
+/// Its bags are those of the first phase.
+BagFactory get_bag_factory(const Program& program);
+
+/// For a forked child, which a long task or `make_search` ends. Runs the tasks of a bag, from its root, one
+/// for each time that `should_continue` returns true.
+void run_root_bag(const BagFactory& make_bag, const std::function<bool(WorkerBag&)>& should_continue);
+
+/// The same for the first phase, until all `variables` are initialized, or for 100 ms. Returns whether the
+/// search has finished or failed before that.
 bool run_first_tasks(const Program& program, const std::vector<FunctionStatic>& variables);
 
 }  // namespace lifeline::detail

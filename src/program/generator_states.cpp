@@ -31,6 +31,19 @@ struct GeneratorStates {
 
 constinit thread_local GeneratorScope* current_scope = nullptr;
 
+constinit thread_local bool is_in_own_call = false;
+
+/// Marks this file's calls of `seed48`, which pass through the linker's wrapper too.
+class UnobservedCalls {
+ public:
+  UnobservedCalls() { is_in_own_call = true; }
+  ~UnobservedCalls() { is_in_own_call = false; }
+  UnobservedCalls(const UnobservedCalls&) = delete;
+  UnobservedCalls& operator=(const UnobservedCalls&) = delete;
+};
+
+LIFELINE_RUNTIME_SECTION constinit std::mutex draw_mutex;
+
 /// The `make_root` of a late bag can run beside set-up code.
 LIFELINE_RUNTIME_SECTION constinit std::mutex states_mutex;
 
@@ -59,7 +72,7 @@ Rand48State read_rand48_state() {
 }  // namespace
 
 Bytes encode_generator_states(bool includes_random, bool includes_rand48) {
-  const GeneratorScope own_calls;
+  const UnobservedCalls own_calls;
   const std::scoped_lock lock(states_mutex);
   Bytes suffix = encode(GeneratorStates{includes_random ? read_random_state() : std::vector<std::int32_t>(),
                                         includes_rand48 ? std::optional(read_rand48_state()) : std::nullopt});
@@ -83,7 +96,7 @@ BytesView restore_generator_states(BytesView problem) {
     return problem;
   }
   auto states = Decoder(problem.substr(prefix.size())).read<GeneratorStates>();
-  const GeneratorScope own_calls;
+  const UnobservedCalls own_calls;
   const std::scoped_lock lock(states_mutex);
   if (!states.random_words.empty()) {
     static auto& random_words = *new std::vector<std::int32_t>();  // The C library keeps the pointer.
@@ -105,11 +118,42 @@ GeneratorScope::~GeneratorScope() {
   current_scope = outer_scope_;
 }
 
-void GeneratorScope::note_call() {
-  const GeneratorScope* const scope = current_scope;
-  if (scope != nullptr && !std::exchange(scope->has_call_, true) && scope->on_first_call_) {
-    scope->on_first_call_();
+bool GeneratorScope::note_call() {
+  if (!is_in_own_call && current_scope != nullptr) {
+    current_scope->note_own_call();
   }
+  return !is_in_own_call;
+}
+
+void GeneratorScope::note_own_call() const {
+  if (std::exchange(has_call_, true)) {
+    return;
+  }
+  if (outer_scope_ != nullptr) {
+    outer_scope_->note_own_call();
+  }
+  if (on_first_call_) {
+    on_first_call_();
+  }
+}
+
+ExclusiveDraws::ExclusiveDraws(const std::function<void()>& prepare_states)
+    : lock_(draw_mutex, std::defer_lock), scope_([this, prepare_states] {
+        lock_.lock();
+        prepare_states();
+      }) {}
+
+void restore_or_store_states(Bytes& states) {
+  if (states.empty()) {
+    states = encode_generator_states(true, true);
+  } else {
+    restore_generator_states(states);
+  }
+}
+
+void call_with_equal_draws(Bytes& states, const std::function<void()>& make_root) {
+  const ExclusiveDraws draws([&] { restore_or_store_states(states); });
+  make_root();
 }
 
 }  // namespace lifeline::detail

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <mutex>
 
 #include "lifeline/detail/bytes.hpp"
 
@@ -21,20 +22,43 @@ BytesView restore_generator_states(BytesView problem);
 /// While it exists, it observes the calling thread's calls of the generators.
 class GeneratorScope {
  public:
+  /// The callbacks of enclosing scopes precede `on_first_call`.
   explicit GeneratorScope(std::function<void()> on_first_call = {});
   ~GeneratorScope();
   GeneratorScope(const GeneratorScope&) = delete;
   GeneratorScope& operator=(const GeneratorScope&) = delete;
 
-  /// Precedes each call that seeds a generator or draws from it.
-  static void note_call();
+  /// Precedes each call that seeds a generator or draws from it. Returns false for those of this file.
+  static bool note_call();
 
   [[nodiscard]] bool has_call() const { return has_call_; }
 
  private:
+  void note_own_call() const;
+
   GeneratorScope* outer_scope_;
   std::function<void()> on_first_call_;
   mutable bool has_call_ = false;
 };
+
+/// From the calling thread's first call of a generator until its destruction, it excludes the calls within
+/// all other such objects. `prepare_states` then runs first. They do not nest.
+class ExclusiveDraws {
+ public:
+  explicit ExclusiveDraws(const std::function<void()>& prepare_states);
+
+  [[nodiscard]] bool has_call() const { return scope_.has_call(); }
+
+ private:
+  mutable std::unique_lock<std::mutex> lock_;
+  GeneratorScope scope_;
+};
+
+/// Calls `make_root`, so that all calls with one `states` draw the same numbers. The first one that uses a
+/// generator stores its initial states there. Such calls run one at a time, which also guards `states`.
+void call_with_equal_draws(Bytes& states, const std::function<void()>& make_root);
+
+/// Restores the generators from `states`, or stores their present states there if it is empty.
+void restore_or_store_states(Bytes& states);
 
 }  // namespace lifeline::detail

@@ -9,6 +9,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "program/thread_local_check.hpp"
 #include "wire/user_code.hpp"
 #include "workers/task_failure.hpp"
 
@@ -35,6 +36,7 @@ void SearchConstructor::construct_search() {
   try {
     const UserCodeScope scope;
     program_->construct_search();
+    verify_recorded_thread_local(*program_);
   } catch (const InputError& error) {
     input_error_ = error.what();
   } catch (...) {

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -57,7 +58,14 @@ long get_unit() {
   static const std::time_t start_time = std::time(nullptr);
   static const int descriptor = ::open("/dev/null", O_RDONLY | O_CLOEXEC);
   static const int salt = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
-  static const std::vector<std::pair<char, long>> table(100, {'a', 1});
+  static const auto table = [] {
+    std::vector<std::pair<char, long>> entries(100, {'a', 1});
+    // Like stale bytes, this padding differs between the parser and a task, and is equal in all trials.
+    for (auto& entry : entries) {
+      std::memset(&entry.first + 1, ::gettid() == ::getpid() ? 1 : 2, sizeof(long) - 1);
+    }
+    return entries;
+  }();
   return start_time > 0 && descriptor >= 0 && salt >= 0 ? table.back().second : 0;
 }
 

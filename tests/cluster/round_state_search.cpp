@@ -23,10 +23,15 @@ long root_weight = 0;
 long copied_weight = 0;
 long modulus = 0;
 std::array<long, 64> weight_table{};
+std::vector<long> weight_vector(64);  // NOLINT(cert-err58-cpp)
+std::map<int, long> weight_map;
+long indirect_weight = 0;
+long (*volatile get_indirect_weight)() = [] { return indirect_weight; };
 long round_count = 0;
 long lazy_unit = 0;
 long round_index = 0;
 thread_local int thread_height = 0;
+thread_local long thread_modulus = 0;
 thread_local std::vector<int> thread_weights;
 std::atomic<long> leaf_count = 0;
 std::chrono::steady_clock::time_point round_start_time;
@@ -41,6 +46,11 @@ long compute_unit(long key) {
   static std::map<long, long> cache;
   const std::scoped_lock lock(mutex);
   return cache.try_emplace(key, lazy_unit * table.back()).first->second;
+}
+
+[[gnu::noinline]] long find_mapped_weight() {
+  const auto entry = weight_map.find(0);
+  return entry != weight_map.end() ? entry->second : 0;
 }
 
 /// Each of 256 leaves adds the weight of its round. The result is the sum of the rounds 1 to 3.
@@ -59,8 +69,10 @@ struct WeightedRounds {
   std::string storage;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("storage", "Where set-up code stores the weight: task, root, table, copy or round",
-                  storage);
+    arguments.add(
+        "storage",
+        "Where set-up code stores the weight: task, root, table, vector, map, indirect, copy or round",
+        storage);
   }
 
   [[nodiscard]] Round start_round(long weight, long earlier_sum) const {
@@ -70,6 +82,11 @@ struct WeightedRounds {
     task_weight = storage == "task" ? weight : 0;
     root_weight = storage == "root" ? weight : 0;
     weight_table.fill(storage == "table" ? weight : 0);
+    std::ranges::fill(weight_vector, storage == "vector" ? weight : 0);
+    if (storage == "map") {
+      weight_map[0] = weight;
+    }
+    indirect_weight = storage == "indirect" ? weight : 0;
     copied_weight = storage == "copy" ? weight : 0;
     return {storage == "round" ? weight * compute_unit(weight) : weight, earlier_sum};
   }
@@ -101,15 +118,18 @@ struct WeightedRounds {
     std::this_thread::sleep_for(5ms);
     const auto index = static_cast<std::size_t>(++leaf_count) % weight_table.size();
     context.add((task.weight * compute_unit(0)) + task_weight + copied_weight + weight_table.at(index));
+    context.add(weight_vector.at(index) + find_mapped_weight() + get_indirect_weight());
   }
 
   static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
 };
 
 /// Counts 256 leaves modulo a number that `make_root` sets, and reports that count with the modulus.
-template <bool IsThreadSafe>
+template <bool IsThreadSafe, bool IsThreadLocal = false>
 struct ModularCount {
   static constexpr bool is_thread_safe = IsThreadSafe;
+
+  static long& get_modulus() { return IsThreadLocal ? thread_modulus : modulus; }
 
   using Task = int;
 
@@ -118,13 +138,13 @@ struct ModularCount {
     bool has_lacked_modulus = false;
 
     void combine(const Result& other) {
-      has_lacked_modulus |= other.has_lacked_modulus || modulus == 0;
-      count = (count + other.count) % std::max(modulus, 1L);
+      has_lacked_modulus |= other.has_lacked_modulus || get_modulus() == 0;
+      count = (count + other.count) % std::max(get_modulus(), 1L);
     }
   };
 
   static Task make_root() {
-    modulus = 100;
+    get_modulus() = 100;
     return 8;
   }
 
@@ -137,7 +157,9 @@ struct ModularCount {
     context.add(Result{.count = 1});
   }
 
-  static long report(const Result& result) { return result.has_lacked_modulus ? -1 : modulus + result.count; }
+  static long report(const Result& result) {
+    return result.has_lacked_modulus ? -1 : get_modulus() + result.count;
+  }
 };
 
 struct CountedRound {
@@ -275,7 +297,7 @@ struct DrawingSetUp {
 };
 
 /// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.
-template <bool IsThreadLocal>
+template <bool IsThreadLocal, bool IsReported = false>
 struct RootWeight {
   using Task = int;
   using Result = long;
@@ -289,7 +311,7 @@ struct RootWeight {
 
   [[nodiscard]] Task make_root() const {
     if constexpr (IsThreadLocal) {
-      thread_height = weight;
+      thread_height = weight != 0 ? weight : thread_height;
     } else {
       modulus = weight + std::stol(std::getenv("WEIGHT"));  // NOLINT(concurrency-mt-unsafe)
     }
@@ -304,20 +326,24 @@ struct RootWeight {
     std::this_thread::sleep_for(2ms);
     context.add(IsThreadLocal ? thread_height : modulus);
   }
+
+  static long report(Result sum) { return sum + (IsReported ? thread_height : 0); }
 };
 
 /// Its `make_search` stores the weight in a thread_local variable, which the threads of thieves lack.
 struct ThreadLocalProblem {
   int weight = 0;
+  bool has_no_root_weight = false;
 
   void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add_flag("--no-root-weight", "`make_root` does not set the weight", has_no_root_weight);
     arguments.add("weight", "That of a leaf", weight);
   }
   static auto get_derived_data() { return std::tie(); }
 
   [[nodiscard]] RootWeight<true> make_search() const {
-    thread_height = weight;
-    return {weight};
+    thread_height = has_no_root_weight ? weight : -1;
+    return {has_no_root_weight ? 0 : weight};
   }
 };
 
@@ -359,6 +385,68 @@ struct AppendedTable {
   [[nodiscard]] auto make_search() const { return lifeline::Enumeration(*this); }
 };
 
+/// The pause lets calls on other threads overlap.
+int draw_weight() {
+  std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+  std::this_thread::sleep_for(2ms);
+  return std::rand() % 100;  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+}
+
+/// Each of 64 leaves adds `search_weight`, and a weight that `make_root` draws.
+struct DrawnTree {
+  struct State {
+    int height = 6;
+    int child_count = 0;
+  };
+  using Result = long;
+
+  int search_weight = 0;
+
+  [[nodiscard]] auto get_derived_data() const { return std::tie(search_weight); }
+
+  static State make_root() {
+    thread_height = draw_weight();
+    return {};
+  }
+
+  void visit(const State& state, Result& result) const {
+    std::this_thread::sleep_for(1ms);
+    result += state.height == 0 ? search_weight + thread_height : 0;
+  }
+};
+
+struct DrawnChildren : DrawnTree {
+  static bool make_next_child(State& parent, State& child) {
+    child = {.height = parent.height - 1};
+    return parent.height > 0 && parent.child_count++ < 2;
+  }
+};
+
+struct DrawnMoves : DrawnTree {
+  using Move = int;
+
+  static int make_cursor(const State& state) { return state.height > 0 ? 2 : 0; }
+  static bool make_next_move(const State& /*state*/, int& cursor, Move& move) {
+    move = cursor--;
+    return move > 0;
+  }
+  static void apply_move(State& state, const Move& /*move*/) { --state.height; }
+  static void undo_move(State& state, const Move& /*move*/) { ++state.height; }
+};
+
+template <typename Space>
+struct DrawnWeights {
+  unsigned seed = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) { arguments.add("seed", "For `srand`", seed); }
+  static auto get_derived_data() { return std::tie(); }
+
+  [[nodiscard]] auto make_search() const {
+    std::srand(seed);
+    return lifeline::Enumeration(Space{{draw_weight()}});
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -384,6 +472,18 @@ int main(int argc, char** argv) {
   }
   if (form == "thread_weight") {
     return lifeline::run_main<RootWeight<true>>(argc, argv);
+  }
+  if (form == "thread_modulus_in_processes") {
+    return lifeline::run_main<ModularCount<false, true>>(argc, argv);
+  }
+  if (form == "reported_thread_weight") {
+    return lifeline::run_main<RootWeight<true, true>>(argc, argv);
+  }
+  if (form == "drawn_weights") {
+    return lifeline::run_main<DrawnWeights<DrawnChildren>>(argc, argv);
+  }
+  if (form == "drawn_weights_with_moves") {
+    return lifeline::run_main<DrawnWeights<DrawnMoves>>(argc, argv);
   }
   if (form == "thread_local_problem") {
     return lifeline::run_main<ThreadLocalProblem>(argc, argv);

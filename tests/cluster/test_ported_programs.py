@@ -60,8 +60,17 @@ def test_parser_that_writes_inside_a_static_initializer_is_refused(cluster):
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
-def test_parser_that_initializes_a_static_variable_from_an_argument_is_refused(cluster):
-    process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", write_file(cluster, "storage", "argument"))
+@pytest.mark.parametrize(("storage", "variable"), [("argument", "first_weight"), ("map_argument", "weights")])
+def test_parser_that_initializes_a_static_variable_from_an_argument_is_refused(cluster, storage, variable):
+    process = cluster.run_process(PROGRAM, *RUN, 4, "--storage", write_file(cluster, "storage", storage))
+    assert_refusal(process, 2, f"{variable}` has changed in a parser")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="it decodes only x86-64")
+def test_instance_whose_parser_initializes_a_static_variable_from_an_argument_is_refused(cluster):
+    write_file(cluster, "storage", "argument")
+    instances = write_file(cluster, "instances", "4 --storage storage\n" * 2)
+    process = cluster.run_process(PROGRAM, *RUN, "--instances", instances)
     assert_refusal(process, 2, "first_weight` has changed in a parser")
 
 

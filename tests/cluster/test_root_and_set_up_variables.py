@@ -71,15 +71,13 @@ def test_each_worker_of_a_space_with_moves_calls_make_root_between_the_tasks_of_
 
 @pytest.mark.parametrize("is_stripped", [False, True])
 @pytest.mark.parametrize("form", ["moves", "pointer_moves"])
-@pytest.mark.parametrize("option", ["--append", "--draw"])
 def test_make_root_of_a_space_with_moves_is_refused_if_a_further_call_changes_the_result(
-    cluster, option, form, is_stripped
+    cluster, form, is_stripped
 ):
     (cluster.directory / form).touch()
     program = strip_program(cluster, "undeclared-search") if is_stripped else "undeclared-search"
-    if option == "--append":
-        assert_output(cluster.run_process(program, "sequential", option), "511\n")
-    process = cluster.run_process(program, "run", "--workers", 4, option, "--endless")
+    assert_output(cluster.run_process(program, "sequential", "--append"), "511\n")
+    process = cluster.run_process(program, "run", "--workers", 4, "--append", "--endless")
     process.assert_exit_code(1)
     effect = "a static variable" if is_stripped else "the static variable `"
     assert f"each call of `make_root` changes {effect}" in process.read_stderr()
@@ -129,6 +127,19 @@ def test_instance_whose_make_search_sets_a_thread_local_variable_fails(cluster, 
     assert [line["state"] for line in lines] == ["failed", "failed"]
     for line in lines:
         assert "thread_height`" in line["error"] and "has changed during `make_search`" in line["error"]
+
+
+def test_job_is_refused_if_its_tasks_need_a_thread_local_variable_of_make_search(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_local_problem")
+    process = cluster.run_process("round-state-search", *RUN, 2, "--no-root-weight")
+    process.assert_exit_code(2)
+    assert "thread_height`" in process.read_stderr() and "the tasks depend on that" in process.read_stderr()
+    assert_output(cluster.run_process("round-state-search", *RUN, 2), "512\n")
+
+
+def test_report_of_an_instance_sees_the_thread_local_variable_of_make_root(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "reported_thread_weight")
+    assert run_instances(cluster, "round-state-search", RUN, "2\n3\n") == [512 + 2, 768 + 3]
 
 
 def test_forced_worker_processes_compare_the_declared_variable_of_make_root(cluster, monkeypatch):

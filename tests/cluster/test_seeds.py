@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from test_ported_programs import assert_output
+from test_ported_programs import assert_output, run_instances
 
 PROGRAM = "round-state-search"
 LEAF_COUNT = 256
@@ -18,10 +18,14 @@ def select_search(cluster, monkeypatch):
     monkeypatch.setenv("SEED", "7")
 
 
-def compute_expected_sum(draw_count):
+def draw_numbers(seed, draw_count):
     library = ctypes.CDLL(None)
-    library.srand(7)
-    return LEAF_COUNT * sum(library.rand() % 100 for _ in range(draw_count))
+    library.srand(seed)
+    return [library.rand() for _ in range(draw_count)]
+
+
+def compute_expected_sum(draw_count):
+    return LEAF_COUNT * sum(number % 100 for number in draw_numbers(7, draw_count))
 
 
 def test_same_command_with_a_seed_from_the_clock_prints_the_stored_result(cluster, monkeypatch):
@@ -70,3 +74,20 @@ def test_resumed_job_continues_the_sequence(cluster):
     cluster.run_process(*command, "--time-limit-s", 2).assert_exit_code(75)
     (cluster.directory / "slow").unlink()
     assert_output(cluster.run_process(*command), f"{compute_expected_sum(4)}\n")
+
+
+def test_each_worker_and_instance_draws_the_numbers_of_its_seed(cluster, monkeypatch):
+    seeds = range(1, 13)
+    expected_sums = [64 * sum(number % 100 for number in draw_numbers(seed, 4)[1::2]) for seed in seeds]
+    command = ["run", "--nodes", 2, "--workers", 4]
+    monkeypatch.setenv("MAIN_FORM", "drawn_weights_with_moves")
+    assert_output(cluster.run_process(PROGRAM, *command, seeds[0]), f"{expected_sums[0]}\n")
+    monkeypatch.setenv("MAIN_FORM", "drawn_weights")
+    assert run_instances(cluster, PROGRAM, command, "".join(f"{seed}\n" for seed in seeds)) == expected_sums
+
+
+def test_space_with_moves_draws_from_the_seed_of_validate(cluster):
+    (cluster.directory / "moves").touch()
+    options = ["--draw", "--seed-of-validate", 7]
+    process = cluster.run_process("undeclared-search", "run", "--workers", 4, *options)
+    assert_output(process, f"{511 * (1 + draw_numbers(7, 1)[0])}\n")

@@ -1,4 +1,4 @@
-"""The seed that `validate` gives `rand` neither changes a result nor excludes a node."""
+"""The state of `rand` neither excludes a node that has the same arguments, nor changes a result."""
 
 import time
 
@@ -20,14 +20,9 @@ def test_seed_member_with_a_seed_from_the_clock_is_admitted(cluster, monkeypatch
     assert_promise(exit_code == 0, member.read_stderr(), "the problem differs" in member.read_stderr())
 
 
-@mark_known_issue("the parsing process does not call that `make_root`", is_deterministic=True)
-def test_space_with_moves_draws_from_the_seed_of_validate(cluster):
-    (cluster.directory / "moves").touch()
-
-    def compute_result(*arguments):
-        return int(cluster.run_process("undeclared-search", *arguments, "--draw").read_stdout())
-
-    options = ["--seed-of-validate", 7 if HAS_TRIGGER else 0]
-    result = compute_result("run", "--workers", 1, *options)
-    is_sequential_result = result == compute_result("sequential", *options)
-    assert_promise(is_sequential_result, result, result == compute_result("sequential"))
+@mark_known_issue("each call of `make_root` continues the sequence of the process", is_deterministic=False)
+def test_each_call_of_make_root_draws_the_same_numbers(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "drawn_weights" if HAS_TRIGGER else "drawn_weights_with_moves")
+    expected_sum = int(cluster.run_process("round-state-search", "sequential", 1).read_stdout())
+    actual_sum = int(cluster.run_process("round-state-search", "run", "--workers", 2, 1).read_stdout())
+    assert_promise(actual_sum == expected_sum, actual_sum, abs(actual_sum - expected_sum) < 64 * 100)

@@ -8,6 +8,14 @@ from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from processes import BIN_DIRECTORY
 
 
+def copy_program(cluster, name):
+    """Return a copy of the program, which the trigger strips."""
+    program = shutil.copy(BIN_DIRECTORY / name, cluster.directory)
+    if HAS_TRIGGER:
+        subprocess.run(["strip", program], check=True)
+    return program
+
+
 def wait_for_result_or_refusal(cluster, node):
     """Return the job's result, or None if `node` has been refused."""
     if node.wait_for_exit() == 1 and "refused" in node.read_stderr():
@@ -27,23 +35,6 @@ def test_node_whose_main_reads_another_value_is_refused(cluster, monkeypatch):
     assert_promise(result in (None, 16), "the joiner has computed with its own weight", result == 32)
 
 
-@mark_known_issue("only numbers and vectors are compared", is_deterministic=True)
-def test_parser_that_initializes_a_static_map_from_an_argument_is_refused(cluster):
-    (cluster.directory / "storage").write_text("map_argument" if HAS_TRIGGER else "field")
-    process = cluster.run_process("ported-search", "run", "--workers", 1, 4, "--storage", "storage")
-    if "has changed in a parser" not in process.read_stderr():
-        assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
-
-
-@mark_known_issue("code that takes the address of a variable may write to it", is_deterministic=False)
-def test_static_table_that_set_up_code_fills_reaches_all_nodes(cluster):
-    storage = "table" if HAS_TRIGGER else "round"
-    process = cluster.run_process("round-state-search", "run", "--nodes", 3, "--workers", 2, storage)
-    if "static variable" not in process.read_stderr():
-        result = int(process.read_stdout())
-        assert_promise(result == 6 * 256, f"the result is {result}", result < 6 * 256)
-
-
 @mark_known_issue("the trial runs only the first tasks", is_deterministic=False)
 def test_make_root_that_appends_for_late_tasks_is_refused(cluster):
     (cluster.directory / "moves").touch()
@@ -57,9 +48,35 @@ def test_make_root_that_appends_for_late_tasks_is_refused(cluster):
 @mark_known_issue("that check needs the names of the variables", is_deterministic=True)
 def test_static_initializer_of_a_stripped_parser_that_sets_another_variable_is_refused(cluster):
     (cluster.directory / "storage").write_text("initializer")
-    program = shutil.copy(BIN_DIRECTORY / "ported-search", cluster.directory)
-    if HAS_TRIGGER:
-        subprocess.run(["strip", program], check=True)
+    program = copy_program(cluster, "ported-search")
     process = cluster.run_process(program, "run", "--workers", 1, 4, "--storage", "storage")
     if "has changed in a parser" not in process.read_stderr():
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
+
+
+@mark_known_issue("code that takes the address of a variable may write to it", is_deterministic=False)
+def test_static_table_that_set_up_code_fills_reaches_all_nodes(cluster):
+    storage = "table" if HAS_TRIGGER else "round"
+    process = cluster.run_process("round-state-search", "run", "--nodes", 3, "--workers", 2, storage)
+    if "static variable" not in process.read_stderr():
+        result = int(process.read_stdout())
+        assert_promise(result == 6 * 256, f"the result is {result}", result < 6 * 256)
+
+
+@mark_known_issue("the trial needs the names of the variables", is_deterministic=True)
+def test_stripped_make_search_that_sets_a_thread_local_variable_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_local_problem")
+    program = copy_program(cluster, "round-state-search")
+    process = cluster.run_process(program, "run", "--workers", 2, 2, "--no-root-weight")
+    output = process.read_stdout()
+    if "thread_local variable" not in process.read_stderr():
+        assert_promise(output == "512\n", output, output == "0\n")
+
+
+@mark_known_issue("the threads of the node do not call `make_root`", is_deterministic=False)
+def test_combine_sees_the_thread_local_variable_of_make_root(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "thread_modulus_in_processes" if HAS_TRIGGER else "modulus_in_processes")
+    process = cluster.run_process("round-state-search", "run", "--nodes", 3, "--workers", 2)
+    output = process.read_stdout()
+    if "thread_local variable" not in process.read_stderr():
+        assert_promise(output == "156\n", output, output == "-1\n")
