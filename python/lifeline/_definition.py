@@ -16,7 +16,6 @@ from ._errors import InputError
 from ._files import CHECKSUM_SIZE, append_checksum
 from ._job_definitions import StoredDefinitions, describe_definitions, is_definition
 from ._libraries import capture_library_state, read_user_source, reseeds_numpy, seeds_random
-from ._locations import CallerFiles
 from ._pickling import dump_search
 from ._reduction import import_cloudpickle, is_own_module, type_traits
 from ._references import Reference
@@ -63,7 +62,7 @@ class Definition(NamedTuple):
     seeds_random: bool
     reseeds_numpy: bool
     used_modules: set[str]  # Those of the user that the search is known to use.
-    caller_files: CallerFiles
+    caller_files: list[str]
 
 
 def collect_cells(definitions: list[Any]) -> dict[str, list[str]]:

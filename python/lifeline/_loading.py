@@ -10,7 +10,7 @@ import linecache
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -25,7 +25,7 @@ from ._instance_workers import make_instance_worker
 from ._job_definitions import node_job
 from ._libraries import LibraryState, verify_libraries
 from ._loaded_files import loaded_files
-from ._locations import CallerFiles, Locations, read_locations
+from ._locations import Locations, read_locations
 from ._module_pickling import VariableCodec
 from ._reduction import import_cloudpickle
 from ._references import initial_objects, observe_cached_properties
@@ -93,7 +93,7 @@ class SynchronizingFinder(importlib.abc.MetaPathFinder):
         header: Header,
         synchronizer: ModuleSynchronizer,
         library_state: LibraryState,
-        caller_files: CallerFiles | None,
+        caller_files: list[str],
     ) -> None:
         self.modules = header["modules"]
         self.importing_modules = header.get("importing_modules", [])
@@ -171,13 +171,13 @@ def precede_methods(methods: dict[str, Any], prepare_worker: Callable[[], Any]) 
     methods.update({name: functools.partial(call_method, method) for name, method in methods.items()})
 
 
-def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], earlier_names: Iterable[str]) -> None:
-    """Only `execute` takes the worker, but each method may need what `make_worker` sets up."""
-    own_methods = {name: methods[name] for name in earlier_names}
-    if execute := methods.get("execute"):
-        own_methods["execute"] = lambda task, context: execute(task, get_worker(), context)
-    precede_methods(methods, get_worker)
-    methods.update(own_methods)
+def bind_worker(methods: dict[str, Any], get_worker: Callable[[], Any], takes_worker: bool) -> None:
+    """The methods of a skeleton do not take the worker, but may need what `make_worker` sets up."""
+    if takes_worker:
+        execute = methods["execute"]
+        methods["execute"] = lambda task, context: execute(task, get_worker(), context)
+    else:
+        precede_methods(methods, get_worker)
 
 
 def make_repeatable(make_root: Callable[[], Any]) -> Callable[[], Any]:
@@ -230,7 +230,7 @@ def enter_locations(header: Header, locations: Locations | None) -> None:
 
 
 def load_definition(
-    definition: bytes, caller_files: CallerFiles | None, locations: Locations | None = None
+    definition: bytes, caller_files: list[str], locations: Locations | None = None
 ) -> LoadedSearches:
     if not definition.startswith(b'{"kind"') and not has_valid_checksum(definition):  # Format 1 has none.
         raise ValueError("the file python/definition-* was damaged when the job began; use a new job_dir")
@@ -277,7 +277,7 @@ class LoadedDefinition:
             python_directory, locations = Path(sys.argv[2]).absolute(), read_locations(sys.argv[2])
             _errors.exception_directory = python_directory
             loaded_files.start_recording(python_directory, locations["native_libraries"] if locations else ())
-            caller_files = locations["caller_files"] if locations else None
+            caller_files = locations["caller_files"] if locations else []
             self.outcome = load_definition(definition, caller_files, locations)
             if locations and locations["caller_names"] is not None:
                 task_monitor.caller_names = frozenset(locations["caller_names"])
@@ -314,8 +314,11 @@ def collect_methods(
     if make_worker and is_instance:
         make_worker = functools.partial(make_instance_worker, search, make_worker)
     get_worker = cache_worker(make_worker) if make_worker else lambda: None  # It is called after the fork.
-    if make_worker:  # That of a `Search` may read what a repeated `make_root` changes.
-        bind_worker(methods, get_worker, repeated_methods if kind == "search" else ())
+    if make_worker:
+        bind_worker(methods, get_worker, kind in ("search", "rounds"))
+    if make_worker and is_instance and kind == "search":  # The root may hold what it configures.
+        precede_methods(root_methods := {"make_root": methods["make_root"]}, get_worker)
+        methods.update(root_methods)
     if repeated_methods:
         call_methods_first(methods, repeated_methods)
     initial_objects.prepare_worker = methods["prepare_worker"] = get_worker

@@ -12,15 +12,6 @@ from typing import TypedDict
 LOCATIONS_VARIABLE = "LIFELINE_PYTHON_LOCATIONS"
 
 
-class CallerFiles(TypedDict):
-    """What tells the files that the caller has written from others."""
-
-    host_name: str
-    start_time: float  # Of its process.
-    call_time: float
-    open_files: list[str]  # The inode number and the name of each that it has open for writing.
-
-
 class Locations(TypedDict):
     definition_fingerprint: str  # A call that has lost the race for a new directory has another.
     job_directory: str  # Its real path at the time of the call.
@@ -28,7 +19,7 @@ class Locations(TypedDict):
     import_path: list[str]
     native_libraries: dict[str, str]  # The path by the file name.
     caller_names: list[str] | None  # It loads them after the call. None with `compare_with_caller=False`.
-    caller_files: CallerFiles | None
+    caller_files: list[str]  # Those that it has open for writing.
 
 
 def format_locations(locations: Locations) -> str:
@@ -67,5 +58,5 @@ def read_locations(python_directory: str) -> Locations | None:
             name: find_path(path, *directories) for name, path in stored["native_libraries"].items()
         },
         caller_names=stored.get("caller_names"),
-        caller_files=stored.get("caller_files"),
+        caller_files=stored.get("caller_files", []),
     )

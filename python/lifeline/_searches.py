@@ -78,8 +78,7 @@ class Search(PythonSearch):
 
     Children run in reverse spawn order, unless `preserves_spawn_order` is True. Optional methods:
 
-    - `make_worker()` returns state that one worker keeps, for `execute(task, worker, context)`. It runs
-      before the other methods, so it can also configure a library.
+    - `make_worker()` returns state that one worker keeps, for `execute(task, worker, context)`.
     - `get_priority(task)` returns an integer. Of the waiting tasks, that with the least runs first.
     - `report(result)` returns the job's result. As `report(result, context)`, it can read shared objects.
     - `set_up(context)` returns the first round.
