@@ -29,6 +29,9 @@ constexpr Duration alert_duration = 3s;
 constexpr std::int64_t limit_margin_divisor = 16;
 constexpr Duration limit_horizon = 50ms;
 constexpr Duration max_throttling_duration = 3s;
+/// The kernel's delays grow with the relative excess. From a few percent on, the node would be evicted or
+/// leave as a straggler before its next sample, and its exit would then count as no crash.
+constexpr std::int64_t max_throttled_growth_divisor = 128;
 constexpr Duration alert_repeat_interval = 250ms;
 /// From a node's last alert to its eviction, which may need a new coordinator.
 constexpr int max_eviction_lease_count = 3;
@@ -82,8 +85,13 @@ void MemoryMonitor::record_change(const Node& node, Time now, std::int64_t resid
       available_bytes_ < resident_bytes / limit_margin_divisor ||
       available_bytes_ < growth_bytes * (limit_horizon / 1ms) /
                              std::max<std::int64_t>((get_monotonic_time() - last_sample_time_) / 1ms, 1);
+  if (throttling_time_ == never) {
+    throttling_start_bytes_ = resident_bytes;
+  }
   throttling_time_ = available_bytes_ == 0 && is_memory_throttled() ? std::min(throttling_time_, now) : never;
-  is_stalled_ = growth_bytes > 0 && is_at_limit(now) && throttling_time_ <= now - max_throttling_duration;
+  is_stalled_ = growth_bytes > 0 && is_at_limit(now) && throttling_time_ != never &&
+                (throttling_time_ <= now - max_throttling_duration ||
+                 resident_bytes - throttling_start_bytes_ > resident_bytes / max_throttled_growth_divisor);
 }
 
 MemoryAlerts::~MemoryAlerts() {

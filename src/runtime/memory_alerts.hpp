@@ -34,7 +34,7 @@ class MemoryMonitor {
     return is_at_limit_ && find_consumer(now) == MemoryConsumer::tasks;
   }
 
-  /// Whether tasks have gone on growing for seconds above a limit at which the kernel only stalls the
+  /// Whether tasks have gone on growing above a limit at which the kernel only stalls the
   /// process.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
@@ -51,7 +51,8 @@ class MemoryMonitor {
   Time sample_time_{};
   Time alert_end_time_{};
   Time last_sample_time_{};
-  Time throttling_time_ = never;  ///< Since when every reading has shown is_memory_throttled().
+  Time throttling_time_ = never;             ///< Since when every reading has shown is_memory_throttled().
+  std::int64_t throttling_start_bytes_ = 0;  ///< Resident at `throttling_time_`.
   bool is_at_limit_ = false;
   bool is_stalled_ = false;
 };
