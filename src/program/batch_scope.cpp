@@ -82,6 +82,10 @@ void start_counting_batches() {
   resume_batch();
 }
 
+bool is_counting_batches() {
+  return is_counting;
+}
+
 void suspend_batch() {
   if (std::exchange(is_counted, false)) {
     BatchCounts& counts = get_counts();

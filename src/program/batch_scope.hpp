@@ -14,6 +14,9 @@ std::uint64_t process_batch(WorkerBag& bag, const YieldCondition& condition);
 /// Until this call, process_batch() takes no lock. No other thread may have started a task.
 void start_counting_batches();
 
+/// Whether start_counting_batches() has been called, so that a call of `make_root` pauses all workers.
+bool is_counting_batches();
+
 /// Between these two calls, the calling thread is blocked, and its batch does not count.
 void suspend_batch();
 void resume_batch();

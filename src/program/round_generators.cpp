@@ -15,6 +15,16 @@ Bytes encode_present_states() {
   return encode_generator_states(true, true);
 }
 
+/// Returns the states that `make_root` leaves in a process that starts `round`.
+Bytes find_states_after_root(BytesView round, const std::function<void()>& make_root) {
+  const auto repeat_root = [&] {
+    restore_generator_states(round);
+    make_root();
+    return encode_present_states();
+  };
+  return call_in_forked_child(repeat_root, {}).value_or(Bytes(get_states(round)));
+}
+
 }  // namespace
 
 // The states are restored only for a call of a generator, so that tasks otherwise keep those of their
@@ -33,7 +43,9 @@ PhaseOutcome RoundGenerators::call_set_up(BytesView round, const std::function<v
                                           const std::function<PhaseOutcome()>& set_up) {
   const std::optional<Bytes> states = find_set_up_states(round, make_root);
   const GeneratorScope generators([&] {
-    restore_generator_states(states.value_or(""));
+    // A round without states does not show whether its `make_root` draws.
+    const bool may_lack_root = make_root && states && states->empty();
+    restore_generator_states(may_lack_root ? find_states_after_root(round, make_root) : states.value_or(""));
     const std::scoped_lock lock(mutex_);
     set_up_round_ = hash_bytes(round);
     set_up_states_ = encode_present_states();
@@ -67,12 +79,7 @@ std::optional<Bytes> RoundGenerators::find_set_up_states(BytesView round,
       return set_up_states_;
     }
   }
-  const auto repeat_root = [&] {
-    restore_generator_states(round);
-    make_root();
-    return encode_present_states();
-  };
-  return round_states.empty() ? round_states : call_in_forked_child(repeat_root, {}).value_or(round_states);
+  return round_states.empty() ? round_states : find_states_after_root(round, make_root);
 }
 
 }  // namespace lifeline::detail

@@ -3,8 +3,11 @@
 #include <dlfcn.h>
 #include <sys/auxv.h>
 
+#include <stdexcept>
+
 #include "lifeline/detail/codec.hpp"
 #include "os/forked_call.hpp"
+#include "program/generator_states.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -26,9 +29,11 @@ TrialOutcome run_trial(const BagFactory& make_bag, std::optional<std::uint64_t> 
                        const std::function<void()>& after_first_batch) {
   TrialOutcome outcome;
   std::optional<TrialClock> clock;  // The first batch may include `make_root` and `make_worker`.
+  std::optional<GeneratorScope> task_draws;
   run_root_bag(make_bag, [&](WorkerBag& bag) {
     if (outcome.batch_count == 1) {
       clock.emplace();
+      task_draws.emplace();
       if (after_first_batch) {
         after_first_batch();
       }
@@ -44,6 +49,9 @@ TrialOutcome run_trial(const BagFactory& make_bag, std::optional<std::uint64_t> 
     outcome.hash = hash_bytes(encode(bag.take_result(), bag.take_solutions(), tasks));
     return false;
   });
+  if (task_draws && task_draws->has_call()) {  // Forks share the generator, so a repetition would not vary.
+    throw std::runtime_error("the outcome depends on random numbers");
+  }
   return outcome;
 }
 

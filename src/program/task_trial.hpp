@@ -21,7 +21,7 @@ struct TrialOutcome {
 };
 
 /// For a forked child. Runs `batch_count` batches of one task from the root, or else as many as fit into 100
-/// ms. `after_first_batch` may be empty.
+/// ms. `after_first_batch` may be empty. Throws if a later batch calls `rand` or a relative.
 TrialOutcome run_trial(const BagFactory& make_bag, std::optional<std::uint64_t> batch_count,
                        const std::function<void()>& after_first_batch = {});
 

@@ -5,6 +5,7 @@
 #include "object_access/worker_access.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "program/batch_scope.hpp"
 #include "program/tree_sampler.hpp"
 #include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
@@ -158,7 +159,9 @@ void ProgressSampler::charge_budget() {
   const Time now = get_monotonic_time();
   const Duration duration = now - std::exchange(charge_time_, now);
   sample_->used_time += duration;
-  budget_refill_time_ = std::max(budget_refill_time_, now) + scale_duration(duration, 1 / time_share_);
+  // If each sampled task pauses all workers, its duration is that of each worker.
+  const double time_share = is_counting_batches() ? time_share_per_worker : time_share_;
+  budget_refill_time_ = std::max(budget_refill_time_, now) + scale_duration(duration, 1 / time_share);
 }
 
 bool ProgressSampler::has_budget() const {

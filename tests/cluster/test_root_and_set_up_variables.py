@@ -60,7 +60,7 @@ def test_forced_worker_processes_do_not_share_the_scratch_file_of_a_solver(clust
 
 
 @pytest.mark.parametrize("is_stripped", [False, True])
-@pytest.mark.parametrize("option", ["--refill", "--slot", "--register"])
+@pytest.mark.parametrize("option", ["--refill", "--slot", "--register", "--random-moves"])
 def test_each_worker_of_a_space_with_moves_calls_make_root_between_the_tasks_of_the_others(
     cluster, option, is_stripped
 ):

@@ -119,6 +119,7 @@ struct TableLengthSum {
   bool is_refilling = false;
   bool is_drawing = false;
   bool is_endless = false;
+  bool has_random_moves = false;
   bool has_late_reads = false;
   int seed = 0;
 
@@ -129,6 +130,8 @@ struct TableLengthSum {
     arguments.add_flag("--refill", "`make_root` empties the table, and fills it again", is_refilling);
     arguments.add_flag("--draw", "`make_root` draws a weight for its state", is_drawing);
     arguments.add_flag("--endless", "The tree has over 2^40 states", is_endless);
+    arguments.add_flag("--random-moves", "The moves have random numbers, which do not count",
+                       has_random_moves);
     arguments.add_flag("--late", "Only the second half of the tree reads the table", has_late_reads);
     arguments.add("--seed-of-validate", "For `srand`, unless it is 0", seed);
   }
@@ -170,6 +173,9 @@ struct TableLengthSum {
     static std::atomic<int> call_count = 0;
     const int call_index = call_count++;
     get_length() += is_appending ? 1 : 0;
+    if (has_random_moves) {
+      std::srand(7);  // NOLINT(cert-msc*)
+    }
     if (is_refilling) {
       get_length() = 0;
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
@@ -187,8 +193,9 @@ struct TableLengthSum {
   [[nodiscard]] int make_cursor(const State& state) const {
     return state.depth < (is_endless ? 40 : 8) ? 2 : 0;
   }
-  static bool make_next_move(const State& /*state*/, int& cursor, Move& move) {
-    return (move = cursor--) > 0;
+  bool make_next_move(const State& /*state*/, int& cursor, Move& move) const {
+    move = cursor + (has_random_moves ? std::rand() % 1000 : 0);  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    return cursor-- > 0;
   }
   void apply_move(State& state, const Move& move) const {
     if (registers_threads && register_thread()) {
