@@ -72,3 +72,25 @@ Of the goals for speed, `table-static` (15 s), `closure-static` (12 s) and `best
 
 All 500 machines stored the same result in each finished run. The three bushy trees equal `sequential`, and T3L and the tree of 10^12 tasks their reference counts and checksums. The closures, the fold, the instances and the two optima equal the values of the second entry.
 The programs with tables, accumulators and rounds check their own results. The schedules of the flow shops were not recomputed.
+
+## The start from one node, again
+
+**Question.** Joiners now send less to a slow contact, and only its owner splits a key partition. One loaded host cannot time either. Does the closure from one node now end on 500 machines, and is the static one as fast as before?
+Do a closure and a table that run for longer survive leaves and crashes, and save a snapshot on time?
+
+These 500 machines were slower: their `sequential` rates sum to 46.1 billion tasks a second. So **no row can be compared with the table above,** and neither change has been measured by itself. Each run is listed.
+
+| Run | Result | Longest leave | Joiners over 2 s | Evictions without a fault |
+|---|---|---|---|---|
+| `closure-static` | Exact after 11.8 s | | None | None |
+| `table-from-one-node` | Exact after 26.6 s | 5.8 s | All, up to 13.3 s | None |
+| `closure-from-one-node`, twice | **None in 65 and 55 s** | 9.9 and 10.0 s | All, up to 18.5 and 25.4 s | None; 2 |
+| Closure of 1.5 × 10^9 keys; 300 joins, 292 leaves, 23 pauses, 8 crashes | **None in 65 s** | Half took over 9.7 s, and **one was killed** | 29 of 299, up to 3.2 s | 1 |
+| Table of 6 × 10^7 entries; 600 joins, 584 leaves, 44 pauses, 16 crashes | Exact after 120.7 s, **18 s after the last task** | 9.9 s | 148 of 512, up to 6.5 s | 8 |
+
+No job restarted. So the answer to both questions is no:
+
+- **The closure from one node** now admits all joiners, and its workers compute from second 25 on. The first machine still has no idle time until second 45 or later, and sends 6 to 19 MB a second, while the others idle for two thirds of the time.
+- **The large closure** moves shards of 6 to 36 MB between saturated machines. 219 leavers reported a delayed leave. Its snapshots were refused, since they could need 34 GB and the first machine's disk had 25 GB free.
+- **The large table's** snapshot began at about second 60 and was saved at 116. All of it passes through the first machine, which alone has the job directory, and had no idle time meanwhile. The others idled from the last task until that snapshot was saved. Why the result waited is not traced.
+- **Ten of the 11 evictions** hit the nodes of two machines, for broken links to a different peer each time. That suggests a fault of those machines' network, which was not verified. The other node was silent for a lease under the closure's load.
