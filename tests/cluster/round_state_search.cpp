@@ -238,6 +238,31 @@ struct SeededRound : CountedRounds<0> {
   static void execute(Task task, lifeline::Context<SeededRound>& context) { context.add(task); }
 };
 
+/// The first `make_root` draws, and then set-up code draws the result, once the file `slow` is absent.
+struct LateSetUp {
+  using Task = int;
+  using Result = long;
+
+  struct Round {
+    std::optional<int> number;
+  };
+
+  // NOLINTBEGIN(concurrency-mt-unsafe, cert-msc*)
+  static Task make_root() { return std::rand(); }
+
+  static std::optional<Round> set_up_next_round(const Round& round, Result /*sum*/,
+                                                lifeline::SetupContext& /*context*/) {
+    while (std::filesystem::exists("slow")) {
+      std::this_thread::sleep_for(10ms);
+    }
+    return round.number ? std::nullopt : std::optional(Round{std::rand()});
+  }
+  // NOLINTEND(concurrency-mt-unsafe, cert-msc*)
+
+  static void execute(Task /*task*/, lifeline::Context<LateSetUp>& context) { context.add(1); }
+  static long report(const Round& round, Result /*sum*/) { return round.number.value_or(-1); }
+};
+
 /// `validate` seeds `rand` with the variable SEED or else the clock, and set-up code draws each round's
 /// offset. The result is the sum of the offset and the weight over the 256 leaves of all rounds.
 struct DrawingSetUp {
@@ -466,6 +491,9 @@ int main(int argc, char** argv) {
   }
   if (form == "seeded_round") {
     return lifeline::run_main<SeededRound>(argc, argv);
+  }
+  if (form == "late_set_up") {
+    return lifeline::run_main<LateSetUp>(argc, argv);
   }
   if (form == "drawing_set_up") {
     return lifeline::run_main<DrawingSetUp>(argc, argv);

@@ -68,6 +68,15 @@ def test_later_rounds_continue_the_sequence(cluster, monkeypatch, mode, has_rand
     assert_output(process, f"{compute_expected_sum(8 if has_random_weight else 4)}\n")
 
 
+def test_resumed_set_up_code_draws_after_the_first_make_root(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "late_set_up")
+    (cluster.directory / "slow").touch()
+    command = [PROGRAM, "run", "--workers", 1, "--job-dir", "job", "--leave-timeout-ms", 2000]
+    cluster.run_process(*command, "--time-limit-s", 2).assert_exit_code(75)
+    (cluster.directory / "slow").unlink()
+    assert_output(cluster.run_process(*command), f"{draw_numbers(1, 2)[1]}\n")
+
+
 def test_resumed_job_continues_the_sequence(cluster):
     (cluster.directory / "slow").touch()
     command = [PROGRAM, "run", "--workers", 2, "--job-dir", "job", "--last-round", 1, "--random-weight"]
