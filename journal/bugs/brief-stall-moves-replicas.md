@@ -11,3 +11,4 @@ In seed 3100377, view 58 comes 0.23 s after the start of such a stall, and chang
 
 **Fix, in the checker.** R282 accepts that a false suspicion costs a copy, so the runtime is unchanged. The checker now accepts a view that changes an object shard of a node within a lease after that node has stalled for a heartbeat interval or more.
 No brief stall is that long with the default lease. The seed passes.
+`random --kills` with the seeds 41000807 and 41004731 showed the same moves after a stall of 0.2 s with a lease of 1 s, and passes too.

@@ -30,6 +30,9 @@ The join request's limit was still 2 s. The three changes were not measured sepa
 The last row got worse. 300 members overload this host by themselves, and a joiner that the contact had forgotten waited 2 s for its next request. That is why the limit is 1 s.
 In the small runs, one or both contacts also left as stragglers, before and after, since their link really was slower than the others.
 
+On 500 machines, the last join took 12.8, 12.2 and 7.0 s afterwards, against 19.0 and 15.1 s on machines that were faster. No joiner reached its join timeout, against 65 in one run before. The medians were 6.7, 6.3 and 3.9 s, against 18.3 and 4.5 s.
+So the burst still saturates the contact's machine, with four handshakes for each joiner.
+
 **Cost.** If a slow contact falls silent, a joiner asks another after up to 2 s instead of 0.5 s. After a slow join, a node's own sentinels open up to 0.5 s later.
 
 **Tests.** `ContactProberTest`, and `Failure.DeferredSentinelIsDialedOnlyAfterItsStart`.
