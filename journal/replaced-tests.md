@@ -439,3 +439,29 @@ The new real-process tests up to 6133e2dc also ran once without root, on two cor
 | `HandoverOrder.WritesOnLinksOf4MegabytesPerSecondLoseNoShard` | It lost its excuse, and requires the complete handover. The bug that remains on slower links has no expected failure. |
 | `PendingRecords.ReadFollowsTheSupersededProposalOfItsNode` | One seed let the better value reach its home before the read. The scenario now blocks that, so each seed reaches the case. Its assertions are unchanged. |
 | `test_spare_worker_processes_stay_within_the_memory_limit` | It allows one solver for each node instead of two. |
+
+## Changes since 0b321a9a
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every change of an existing test or checker, and the new tests.
+
+### Looser
+
+| Test | Change | Verdict |
+|---|---|---|
+| Checker `liveness`, placement | A view restarts the deadline if it changes an object shard of a node that [has stalled for a heartbeat interval](bugs/brief-stall-moves-replicas.md) within the last lease. | **Looser, kept.** R282 allows that move, and no brief stall is that long with the default lease. But the restart also covers the moves of other shards for the next 2 s. The bound on the moves of each shard is unchanged. |
+| Checker `early done` | It accepts incomplete tasks in the view that follows a finished round. | **Looser, kept.** The checker was wrong for a finish that a further round follows. It still requires a committed `finish` for every view with a finished round. |
+| `test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker`, and the expected failure for states with a pointer | `--append` required the exact result. It now requires a refusal, in an endless tree. | **Weaker, kept,** since the copies of root states were undone. An append that only late tasks read is wrong again, as in 0.4.0, and has an expected failure. The other options keep the exact result. |
+| `test_changed_value_of_a_cached_property_is_passed_by_value`, and its form with a frozen dataclass | Their four cases require a refusal instead of the result. The expected failure has one case, after 300,000 tasks. | **Weaker, kept.** A wrong answer has become a refusal. The case that remains accepts only the sum 0. |
+| `test_same_command_with_another_seed_prints_the_stored_result` | Its second seed comes from the clock, and another constant seed must be refused. | **Narrower, kept.** The expected failure asked for the result of another seed, which would be wrong. |
+| The tests of a repeated import for closed files, and `test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search`, all new | Deleted with the two fixes that were undone | Each bug has a strict expected failure and a known issue again. A truncation by native code shares that issue, without a test of its own. |
+
+### As strict or stricter
+
+| Test | Change |
+|---|---|
+| `test_round_that_prunes_by_the_value_of_an_abandoned_task_fails` | It requires the exact result instead of the error, also for a register and in worker processes. Another test keeps the error for a value that set-up code has read. |
+| `test_copy_and_original_both_finish`, `test_moved_job_keeps_a_file_name_that_is_not_utf8`, `SolutionFile.RunInTheJobDirectoryCopies...` | The exact set or count of the remaining files includes the mark of R134. |
+| The former expected failures of `rand` in set-up code, of a parser's static map, of `is` between local variables and of the caller's log | They keep their workloads, and require what they used to promise. |
+| `test_seed_member_stores_no_cancellation...`, `test_start_during_the_transfer...`, `test_dataclass_keeps_the_attributes_that_are_no_fields` | Further assertions and cases |
+| `ported_search.cpp` | The padding of its constant table now always differs between the parser and a task. |
+| The mock of `scancel` | `--state=PENDING` now cancels the pending jobs. |

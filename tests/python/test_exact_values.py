@@ -13,6 +13,7 @@ import numpy
 import pytest
 
 import lifeline
+from outages.known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 from support import Calls, add_all
 
 
@@ -190,6 +191,22 @@ def test_dataclass_keeps_the_attributes_that_are_no_fields():
     _, witness = lifeline.run(Calls(add_configuration, [-6.0]), workers=1).result
     assert (witness.energy, witness.moments.tolist(), hasattr(witness, "model")) == (-6.0, [1, -1], False)
     assert witness._energy == -1.0
+
+
+@mark_known_issue("a private attribute that is no plain data may be more than a cache", True)
+def test_dataclass_may_have_a_private_cache_with_a_class_default():
+    @dataclasses.dataclass
+    class Cell:
+        _cache = {}
+
+        def __post_init__(self):
+            self._cache = {0: Fraction(1, 3) if HAS_TRIGGER else 1}
+
+    search = Calls(lambda _, context: context.add(lifeline.Minimum((0, Cell()))))
+    try:
+        assert lifeline.run(search, workers=1).result[0] == 0
+    except TypeError as error:
+        assert_promise(False, str(error), "a result cannot contain `Cell._cache`" in str(error))
 
 
 def test_attribute_may_hold_any_value_of_its_class():

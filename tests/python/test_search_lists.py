@@ -329,6 +329,57 @@ def test_make_worker_that_needs_an_impossible_restoration_is_refused(source):
         lifeline.run(ReturningWorker(source), workers=1, compare_with_caller=False)
 
 
+GLOBAL_TERMS = []
+
+
+@functools.cache
+def append_once(search):
+    search.terms.append(6)
+
+
+@mark_known_issue("a further call of make_worker lacks a part of the first call's state", True)
+@pytest.mark.parametrize(
+    "source, known_weights",
+    [
+        ("GLOBAL_TERMS.append(7); weight = sum(GLOBAL_TERMS)", [7, 14, 21, 28]),
+        ("weight = 7 + self.indices.pop()", [7, 8, 9, 10]),
+        ("append_once(self); self.terms.append(1); weight = sum(self.terms)", [7, 1, 1, 1]),
+    ],
+    ids=["global_variable", "set", "container"],
+)
+def test_returning_worker_equals_the_first(source, known_weights):
+    search = ReturningWorker(source if HAS_TRIGGER else "self.terms.append(7); weight = sum(self.terms)")
+    search.indices = set(range(4))
+    weights, _ = lifeline.run(search, workers=1, compare_with_caller=False).result
+    assert_promise(weights == [7] * 4, f"the weights are {weights}", weights == known_weights)
+
+
+class ConfiguredModel(lifeline.Search):
+    def __init__(self, weight):
+        self.model, self.weight = LazyModel(), weight
+
+    def make_worker(self):
+        self.model.weights = [self.weight]
+
+    def make_root(self):
+        return self.model, 0
+
+    def execute(self, task, worker, context):
+        model, level = task
+        context.add(sum(model.weights))
+        for _ in range(2 * (level < 9)):
+            context.spawn((model, level + 1))
+
+
+@mark_known_issue("the comparison calls make_root before make_worker", is_deterministic=True)
+def test_root_may_hold_an_object_that_make_worker_changes():
+    try:
+        document = lifeline.run([ConfiguredModel(2)] * 2, workers=1, compare_with_caller=HAS_TRIGGER)
+        assert list_results(document) == [2 * 1023] * 2
+    except lifeline.InputError as error:
+        assert_promise(False, str(error), "which tasks a worker has run before" in str(error))
+
+
 def test_instances_may_share_a_generator_that_their_roots_hold():
     class Draw(lifeline.Search):
         def __init__(self, generator):

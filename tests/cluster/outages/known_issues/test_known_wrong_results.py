@@ -1,5 +1,7 @@
 """A job gives the sequential result, and the runtime rejects no correct search."""
 
+import json
+
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from scripted_job import select_typed_search, start_script, wait_for_blocked_task
@@ -34,6 +36,16 @@ def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     is_known_error = document.get("error", "").startswith("rolled_back_update_read")
     assert_promise(document["state"] == "finished", document, is_known_error)
     assert document["result"] == 1
+
+
+@mark_known_issue("an input file needs no final newline", is_deterministic=True)
+def test_input_that_is_truncated_inside_its_last_number_is_refused(cluster):
+    text = "2 50\n60 10\n100 200\n"
+    (cluster.directory / "items").write_text(text[:-2] if HAS_TRIGGER else text)
+    process = cluster.run_process("lifeline-knapsack", "sequential", "--json", "items")
+    if process.get_exit_code() != 2 or "line 3" not in process.read_stderr():
+        optimum = json.loads(process.read_stdout())["result"]["optimum"]
+        assert_promise(optimum == 60, f"the optimum is {optimum}", optimum == 160)
 
 
 def run_round_after_finish(cluster, mode):
