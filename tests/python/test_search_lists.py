@@ -5,9 +5,11 @@ import collections
 import ctypes
 import functools
 import json
+import logging
 import math
 import os
 import random
+import re
 import sqlite3
 import time
 import weakref
@@ -268,6 +270,9 @@ class PackedWeight(ctypes.c_int):
         return PackedWeight, (self.value,)
 
 
+LOGGER, PATTERN, DTYPE = logging.getLogger(__name__), re.compile("a"), numpy.dtype(float)
+
+
 @functools.cache
 def fill_once(search):
     search.table[:] = 7
@@ -307,6 +312,8 @@ class ReturningWorker(lifeline.Search):
         "weight = self.options.pop('scale')",
         "weight, self.rows = self.rows[0], None",
         "self.solver = self.solver or []; self.solver.append(7); weight = sum(self.solver)",
+        "self.solver = self.solver or [LOGGER, PATTERN, DTYPE]; self.solver += [7]; "
+        "weight = sum(self.solver[3:])",
         "self.cached_terms.append(7); weight = sum(self.cached_terms)",
         "self.cached_array[0] += 7; weight = self.cached_array[0]",
         "weight = self.database.add_term(7)",
