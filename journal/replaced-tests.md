@@ -443,6 +443,7 @@ The new real-process tests up to 6133e2dc also ran once without root, on two cor
 ## Changes since 0b321a9a
 
 The verdicts are model-labelled, by a model that wrote none of these changes. It read every change of an existing test or checker, and the new tests.
+The new real-process and Python tests also ran with and without root, up to 20 at a time on two or three cores of a host with a load of 120. None failed by chance.
 
 ### Looser
 
@@ -453,7 +454,7 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 | `test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker`, and the expected failure for states with a pointer | `--append` required the exact result. It now requires a refusal, in an endless tree. | **Weaker, kept,** since the copies of root states were undone. An append that only late tasks read is wrong again, as in 0.4.0, and has an expected failure. The other options keep the exact result. |
 | `test_changed_value_of_a_cached_property_is_passed_by_value`, and its form with a frozen dataclass | Their four cases require a refusal instead of the result. The expected failure has one case, after 300,000 tasks. | **Weaker, kept.** A wrong answer has become a refusal. The case that remains accepts only the sum 0. |
 | `test_same_command_with_another_seed_prints_the_stored_result` | Its second seed comes from the clock, and another constant seed must be refused. | **Narrower, kept.** The expected failure asked for the result of another seed, which would be wrong. |
-| The tests of a repeated import for closed files, and `test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search`, all new | Deleted with the two fixes that were undone | Each bug has a strict expected failure and a known issue again. A truncation by native code shares that issue, without a test of its own. |
+| The tests of a repeated import for closed files, and `test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search`, all new | Deleted with the two fixes that were undone | Each bug has a strict expected failure and a known issue again. The expected failure of a truncation by native code was lost with them, and is **restored** as a case of that for closed files. |
 
 ### As strict or stricter
 

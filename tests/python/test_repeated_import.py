@@ -72,8 +72,17 @@ def test_import_that_extends_its_file_by_a_child_process_duplicates_no_row(tmp_p
 
 
 @mark_known_issue("only the files that the caller has open are known to be its own", is_deterministic=True)
-def test_import_on_a_node_keeps_the_rows_of_a_closed_file(tmp_path):
-    source = f"open('rows', {'w' if HAS_TRIGGER else 'a'!r}).close()"
+@pytest.mark.parametrize(
+    "source, known_text",
+    [
+        ("open('rows', 'w').close()", ""),
+        ("subprocess.check_call(': > rows', shell=True)", ""),
+        ("pathlib.Path('rows').unlink(missing_ok=True)", None),
+    ],
+    ids=["open", "native", "unlink"],
+)
+def test_import_on_a_node_keeps_the_rows_of_a_closed_file(tmp_path, source, known_text):
+    source = source if HAS_TRIGGER else "open('rows', 'a').close()"
     assert run_model(tmp_path, source, "pathlib.Path('rows').write_text('row')") == 7
-    text = (tmp_path / "rows").read_text()
-    assert_promise(text == "row", "the caller's file is truncated", text == "")
+    text = (tmp_path / "rows").read_text() if (tmp_path / "rows").exists() else None
+    assert_promise(text == "row", f"the caller's file holds {text!r}", text == known_text)
