@@ -75,7 +75,7 @@ The programs with tables, accumulators and rounds check their own results. The s
 
 ## The start from one node, again
 
-**Question.** Joiners now send less to a slow contact, and only its owner splits a key partition. One loaded host cannot time either. Does the closure from one node now end on 500 machines, and is the static one as fast as before?
+**Question.** In 1088ca64, joiners send less to a slow contact, and only its owner splits a key partition. One loaded host cannot time either. Does the closure from one node now end on 500 machines, and is the static one as fast as before?
 Do a closure and a table that run for longer survive leaves and crashes, and save a snapshot on time?
 
 These 500 machines were slower: their `sequential` rates sum to 46.1 billion tasks a second. So **no row can be compared with the table above,** and neither change has been measured by itself. Each run is listed.
@@ -94,3 +94,20 @@ No job restarted. So the answer to both questions is no:
 - **The large closure** moves shards of 6 to 36 MB between saturated machines. 219 leavers reported a delayed leave. Its snapshots were refused, since they could need 34 GB and the first machine's disk had 25 GB free.
 - **The large table's** snapshot began at about second 60 and was saved at 116. All of it passes through the first machine, which alone has the job directory, and had no idle time meanwhile. The others idled from the last task until that snapshot was saved. Why the result waited is not traced.
 - **Ten of the 11 evictions** hit the nodes of two machines, for broken links to a different peer each time. That suggests a fault of those machines' network, which was not verified. The other node was silent for a lease under the closure's load.
+
+The change of the splits [was not merged](bugs/founder-splits-partitions-before-handover.md). So the change of the joins has not run alone on many machines.
+
+## One host
+
+`benchmarks/main_job.sh` on an idle machine with 32 cores, in seconds: three runs each, alternately. Every answer was exact.
+
+| Case | 0.4.0 | fb4b3ceb |
+|---|---|---|
+| `total` | 67.5, 62.1, 60.5 | 65.2, 62.6, 60.7 |
+| `T3L 16x1` | 0.38, 0.39, 0.36 | 0.44, 0.42, 0.41 |
+| `deep_tree_15us` | 3.96, 3.98, 3.95 | 3.99, 3.99, 3.98 |
+| `table_search` | 7.74, 7.60, 7.58 | 8.07, 7.86, 7.77 |
+| `many_rounds` | 3.52, 3.39, 3.41 | 4.05, 3.99, 3.97 |
+| `branch_and_bound` | 0.54, 0.58, 0.49 | 0.57, 0.53, 0.66 |
+
+A round takes 1.1 ms more than in 0.4.0, and the table search 3% more. Which fixes cost that is not traced.
