@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "object_store/provisional_update.hpp"
 #include "objects/update_forwarder.hpp"
 
 namespace lifeline::detail {
@@ -161,7 +162,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     std::ranges::move(summary.results, std::back_inserter(total.results));
     total.omits_results |= summary.omits_results;
     total.has_clients |= summary.has_clients;
-    total.provisional_read = std::max(total.provisional_read, summary.provisional_read);
+    total.provisional_read = merge_read_errors(total.provisional_read, summary.provisional_read);
     if (!summary.incumbent.empty()) {
       total.incumbent = std::move(summary.incumbent);
     }
@@ -225,7 +226,7 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
                                          "sent, and {} with hash {:016x} received",
                                          counters.sent_count, counters.sent_hash, counters.received_count,
                                          counters.received_hash))});
-  } else if (summary.provisional_read) {
+  } else if (summary.provisional_read && !is_witness_read_error(*summary.provisional_read)) {
     // R28: no task remains that could confirm the value.
     is_complete_ = true;
     coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(*summary.provisional_read)});
@@ -286,6 +287,9 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
     final_summary_.reset();
     is_complete_ = false;
     return context_.wake_at(context_.get_time());
+  }
+  if (outcome->is_final && summary.provisional_read) {  // R28: no set-up code remains to read the record.
+    return fail_job(*summary.provisional_read);
   }
   const SharedBytes& output = outcome->output;
   if (output.size() > max_value_size) {

@@ -35,6 +35,14 @@ void ConfirmationLog::add_read(const ObjectAddress& address, TypeId type, BytesV
   entry.read_value = extract_value(type, state);
 }
 
+void ConfirmationLog::add_witness_read(const ObjectAddress& address, TypeId type, BytesView state,
+                                       std::uint64_t phase_index) {
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = get_entry(address, type);
+  entry.read_value_key = get_value_key(type, state);
+  entry.witness_read_phase_index = phase_index;
+}
+
 void ConfirmationLog::add_unconfirmed_call(const Call& call, const UnconfirmedResult& result) {
   const std::uint64_t publication_id = call.origin.value().publication_id;
   const Opcode opcode = find_task_update(make_operation(call)).value().opcode;
@@ -80,7 +88,11 @@ bool ConfirmationLog::take_updates(Bytes& batch) {
     if (!entry.update_confirmations.empty()) {
       append(Opcode::confirm_updates, encode(entry.update_confirmations));
     }
-    if (entry.read_value_key) {
+    if (entry.read_value_key && entry.witness_read_phase_index) {
+      append(Opcode::note_witness_read,
+             encode(WitnessRead{*entry.read_value_key, *entry.witness_read_phase_index,
+                                describe_object(address.id_high)}));
+    } else if (entry.read_value_key) {
       append(Opcode::note_provisional_read,
              encode(ProvisionalRead{*entry.read_value_key, describe_object(address.id_high)}) +
                  entry.read_value);

@@ -18,6 +18,8 @@ class ConfirmationLog {
   void add_update(const ObjectAddress& address, TypeId type, const ProvisionalUpdate& update,
                   bool has_changed_object);
   void add_read(const ObjectAddress& address, TypeId type, BytesView state);
+  void add_witness_read(const ObjectAddress& address, TypeId type, BytesView state,
+                        std::uint64_t phase_index);
   /// R220: `call` has got the status `needs_confirmation`.
   void add_unconfirmed_call(const Call& call, const UnconfirmedResult& result);
 
@@ -37,6 +39,7 @@ class ConfirmationLog {
     std::optional<std::uint64_t> read_value_key;
     Bytes read_value;  ///< From extract_value().
     std::vector<UpdateConfirmation> update_confirmations;
+    std::optional<std::uint64_t> witness_read_phase_index;  ///< Set if the read is a WitnessRead.
   };
 
   Entry& get_entry(const ObjectAddress& address, TypeId type);

@@ -64,7 +64,8 @@ bool RollbackAccess::roll_back(std::uint64_t phase_index) {
 }
 
 void RollbackAccess::check_provisional_reads() {
-  if (const std::optional<std::string> message = get_store().describe_provisional_read()) {
+  if (const std::optional<std::string> message = get_store().describe_provisional_read();
+      message && !is_witness_read_error(*message)) {
     throw std::runtime_error(*message);
   }
 }

@@ -175,6 +175,12 @@ void WorkerAccess::track_provisional_value(Call& call) {
         call.status = CallStatus::not_found;
       }
     };
+  } else if (call.opcode == Opcode::read && call.argument == witness_read_argument) {
+    call.on_provisional = [this, phase_index = gateway_->get_phase_index()](const Call& read,
+                                                                            bool /*has_changed_object*/) {
+      announce_confirmation();
+      confirmations_.add_witness_read(read.key.address, read.type, read.result, phase_index);
+    };
   } else if (stores_bound(call)) {
     const bool is_record = is_record_type(call.type);
     if (const auto bound = bounds_.find(remove_home(call.key.address));

@@ -17,6 +17,7 @@ lifeline_add_layer(object_store
     object_store_references.cpp
     object_store_set_up.cpp
     object_store_uncommitted.cpp
+    object_store_witness_reads.cpp
     object_table.cpp
     operation.cpp
     packed_updates.cpp

@@ -179,7 +179,8 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
 std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) const {
   if (!stamps_.is_recording() || client_opcode_ || key.group == set_up_group ||
       key.group == provisional_read_group || key.group == held_update_group ||
-      key.group == refused_client_group || key.group == history_group || key.group == later_value_group) {
+      key.group == refused_client_group || key.group == history_group || key.group == later_value_group ||
+      key.group == witness_read_group || key.group == unreported_read_group) {
     return std::nullopt;
   }
   return is_hidden_group(key.group) ? ObjectKey{.address = key.address} : key;
@@ -422,6 +423,9 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       return {};
     case Opcode::note_provisional_read:
       note_provisional_read(operation);
+      return {};
+    case Opcode::note_witness_read:
+      note_witness_read(operation);
       return {};
     case Opcode::agree_on_value:
       return {CallStatus::ok, operation.argument};

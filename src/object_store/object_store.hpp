@@ -70,7 +70,7 @@ class ObjectStore {
   [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
   /// Returns the phase of the recorded steps, if they have at least `min_byte_count`, or if tasks of that
-  /// phase have uncommitted updates.
+  /// phase have uncommitted updates, or if a WitnessRead awaits the end of its round.
   [[nodiscard]] std::optional<std::uint64_t> find_set_up_phase(std::uint64_t min_byte_count) const;
 
   /// Frees the recorded steps and the uncommitted updates if they belong to a phase before `phase_index`.
@@ -94,12 +94,13 @@ class ObjectStore {
   [[nodiscard]] bool may_lack_update() const;
 
   /// Returns an error message if a committed task has read a value that is still provisional. Once no task
-  /// remains, the task that stored the value was rolled back (R28).
+  /// remains, the task that stored the value was rolled back (R28). See is_witness_read_error().
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
   /// Whether erase_marks() would change anything.
   [[nodiscard]] bool has_marks() const {
-    return has_objects(mark_group) || has_objects(provisional_read_group) || has_objects(later_value_group);
+    return has_objects(mark_group) || has_objects(provisional_read_group) || has_objects(later_value_group) ||
+           has_objects(witness_read_group);
   }
   /// Ends a finished round, whose reads are no error. Its provisional values become abandoned ones, because
   /// the results of their tasks are discarded.
@@ -166,6 +167,10 @@ class ObjectStore {
   static constexpr std::uint64_t history_group = 20;  ///< The ValueHistory of marked objects.
   /// For each object with an abandoned value, the best of the worse values that later tasks have stored.
   static constexpr std::uint64_t later_value_group = 22;
+  /// The WitnessRead of each record whose value a task of that round can still confirm.
+  static constexpr std::uint64_t witness_read_group = 24;
+  /// Replaces `witness_read_group` after the round. Only a read by set-up code removes an entry.
+  static constexpr std::uint64_t unreported_read_group = 26;
 
   static bool is_table_group(std::uint64_t group) { return group % 2 == 1; }
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
@@ -247,6 +252,13 @@ class ObjectStore {
   /// The argument of `operation` is a value that a committed task, set-up code or a client has stored.
   void confirm_value(const Operation& operation);
   void note_provisional_read(const Operation& operation);
+  [[nodiscard]] std::vector<ObjectAddress> list_addresses(std::uint64_t group) const;
+
+  void note_witness_read(const Operation& operation);
+  /// Moves the reads of the phases before `phase_index` to `unreported_read_group`.
+  void retain_witness_reads(std::uint64_t phase_index);
+  void erase_witness_reads(const ObjectAddress& address);
+  [[nodiscard]] std::optional<std::string> describe_witness_read() const;
 
   [[nodiscard]] ValueHistory load_history(const ObjectAddress& address) const;
   void store_history(const ObjectAddress& address, const ValueHistory& history);

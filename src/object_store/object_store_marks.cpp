@@ -36,25 +36,29 @@ void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark
 void ObjectStore::erase_mark(const ObjectAddress& address) {
   if (remove_object({.address = address, .group = mark_group}) ||
       remove_object({.address = address, .group = abandoned_mark_group})) {
-    for (const std::uint64_t group : {provisional_read_group, history_group, later_value_group}) {
+    for (const std::uint64_t group :
+         {provisional_read_group, history_group, later_value_group, witness_read_group}) {
       remove_object({.address = address, .group = group});
     }
     announce_if_watched(address);
   }
 }
 
+std::vector<ObjectAddress> ObjectStore::list_addresses(std::uint64_t group) const {
+  std::vector<ObjectAddress> addresses;
+  if (has_objects(group)) {
+    groups_.at(group).visit_objects([&](const StoredObject& object) {
+      addresses.push_back({.id_high = object.id_high, .id_low = object.id_low});
+    });
+  }
+  return addresses;
+}
+
 void ObjectStore::erase_marks() {
-  const auto list_addresses = [this](std::uint64_t group) {
-    std::vector<ObjectAddress> addresses;
-    if (has_objects(group)) {
-      groups_.at(group).visit_objects([&](const StoredObject& object) {
-        addresses.push_back({.id_high = object.id_high, .id_low = object.id_low});
-      });
+  for (const std::uint64_t group : {provisional_read_group, witness_read_group}) {
+    for (const ObjectAddress& address : list_addresses(group)) {
+      remove_object({.address = address, .group = group});
     }
-    return addresses;
-  };
-  for (const ObjectAddress& address : list_addresses(provisional_read_group)) {
-    remove_object({.address = address, .group = provisional_read_group});
   }
   for (const ObjectAddress& address : list_addresses(later_value_group)) {
     remove_object({.address = address, .group = later_value_group});
@@ -191,7 +195,7 @@ void ObjectStore::mark_version_1_values() {
 std::optional<std::string> ObjectStore::describe_provisional_read() const {
   const auto group = groups_.find(provisional_read_group);
   if (group == groups_.end() || group->second.get_size().object_count == 0) {
-    return std::nullopt;
+    return describe_witness_read();
   }
   BytesView name;
   group->second.visit_objects([&](const StoredObject& read) { name = read.state; });

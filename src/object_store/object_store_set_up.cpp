@@ -71,6 +71,9 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
   if (result.status == CallStatus::has_home) {
     return result;
   }
+  if (operation.opcode == Opcode::read && operation.key.group == 0 && is_success(result.status)) {
+    erase_witness_reads(operation.key.address);
+  }
   put_object(step, operation_hash, make_step_record(operation, result));
   // R201: without its record, a restart executes the step again after the logged requests. It may then have
   // an effect, or a result that leads to one, although it had none now.
@@ -83,8 +86,9 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
 std::optional<std::uint64_t> ObjectStore::find_set_up_phase(std::uint64_t min_byte_count) const {
   const auto steps = groups_.find(set_up_group);
   const bool is_large = steps != groups_.end() && steps->second.get_size().memory_bytes >= min_byte_count;
-  return is_large || has_objects(uncommitted_group) ? std::optional(summary_.set_up_phase_index)
-                                                    : std::nullopt;
+  return is_large || has_objects(uncommitted_group) || has_objects(witness_read_group)
+             ? std::optional(summary_.set_up_phase_index)
+             : std::nullopt;
 }
 
 void ObjectStore::advance_set_up_phase(std::uint64_t phase_index) {
@@ -92,6 +96,7 @@ void ObjectStore::advance_set_up_phase(std::uint64_t phase_index) {
     summary_.set_up_phase_index = phase_index;
     destroy_group(set_up_group);
     discard_uncommitted_updates();
+    retain_witness_reads(phase_index);
   }
 }
 

@@ -46,7 +46,8 @@ void complete_call(Call& call, CallStatus status, BytesView result) {
   }
   // No later task may ever confirm such a value, so the job fails now, while its snapshot can still be
   // resumed.
-  const bool is_refused_read = status == CallStatus::version_1_provisional && call.on_provisional;
+  const bool is_refused_read = status == CallStatus::version_1_provisional && call.on_provisional &&
+                               call.argument != witness_read_argument;
   call.status = is_success(status) && !is_refused_read ? CallStatus::ok : status;
   call.result = result;
   if (is_refused_read) {

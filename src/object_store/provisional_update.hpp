@@ -68,6 +68,21 @@ struct ProvisionalRead {
   std::string object_name;
 };
 
+/// The argument of Opcode::note_witness_read. Snapshots store this.
+struct WitnessRead {
+  std::uint64_t value_key = 0;
+  std::uint64_t phase_index = 0;
+  std::string object_name;
+};
+
+/// Whether this result of ObjectStore::describe_provisional_read() is for a WitnessRead. It then fails a job
+/// only in the last phase, since set-up code can still read the record.
+bool is_witness_read_error(std::string_view error);
+
+/// Returns one of two results of ObjectStore::describe_provisional_read(), preferring one that fails a round.
+std::optional<std::string> merge_read_errors(std::optional<std::string> left,
+                                             std::optional<std::string> right);
+
 /// The state of a record, as its home announces it.
 struct BoundUpdate {
   ObjectAddress address;

@@ -24,6 +24,11 @@ ObjectGateway::Session ObjectGateway::get_session(std::uint64_t phase_index) con
           .entry_generation = entry_generation_};
 }
 
+std::uint64_t ObjectGateway::get_phase_index() const {
+  const std::scoped_lock lock(mutex_);
+  return phase_index_;
+}
+
 void ObjectGateway::submit_call(std::uint64_t generation, const CallPointer& call) {
   std::unique_lock lock(mutex_);
   if (generation != generation_) {

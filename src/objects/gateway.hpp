@@ -49,6 +49,7 @@ class ObjectGateway {
 
   /// The generation is 0 unless `phase_index` is the current phase.
   [[nodiscard]] Session get_session(std::uint64_t phase_index) const;
+  [[nodiscard]] std::uint64_t get_phase_index() const;
   /// Returns a number that this gateway returns only once.
   std::uint64_t allocate_serial_number() { return ++last_serial_number_; }
   void submit_call(std::uint64_t generation, const CallPointer& call);

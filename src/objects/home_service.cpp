@@ -518,12 +518,11 @@ std::uint64_t HomeService::get_object_count() const {
 }
 
 std::optional<std::string> HomeService::describe_provisional_read() const {
+  std::optional<std::string> error;
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    if (std::optional<std::string> text = get_object_machine(*primary).describe_provisional_read()) {
-      return text;
-    }
+    error = merge_read_errors(std::move(error), get_object_machine(*primary).describe_provisional_read());
   }
-  return std::nullopt;
+  return error;
 }
 
 bool HomeService::has_logged_requests() const {

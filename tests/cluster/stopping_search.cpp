@@ -23,6 +23,7 @@ struct StoppingSearch {
   };
   using Result = std::uint64_t;
   using Record = lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t>>;
+  using SolutionRecord = lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t, std::string>>;
   struct Round {
     std::uint64_t index = 0;
     std::uint64_t earlier_result = 0;
@@ -61,7 +62,7 @@ struct StoppingSearch {
         "mode",
         "steps, table-steps, input-steps, finish-after-chain, finish-after-keys, read-after-finish, "
         "read-after-finish-and-set-up, bound-from-set-up, register-after-finish, witness-after-finish, "
-        "update-until-finish, "
+        "witness-as-answer, witness-ignored, update-until-finish, "
         "restart, restart-with-count, restart-with-sibling, restart-with-count-and-sibling or "
         "double-register",
         mode);
@@ -86,7 +87,7 @@ struct StoppingSearch {
     } else if (mode == "finish-after-keys") {
       run_keyed_task(task, context);
     } else if (mode.starts_with("read-after-finish") || mode == "bound-from-set-up" ||
-               mode == "register-after-finish" || mode == "witness-after-finish") {
+               mode == "register-after-finish" || mode.starts_with("witness")) {
       run_record_task(task, context);
     } else if (mode == "update-until-finish") {
       run_updating_task(task, context);
@@ -166,11 +167,13 @@ struct StoppingSearch {
   void run_record_task(const Task& task, lifeline::Context<StoppingSearch>& context) const {
     const Record best("best");
     const lifeline::GlobalRef<lifeline::Register<std::uint64_t>> maximum("maximum");
-    const lifeline::GlobalRef<lifeline::MaximumRecord<std::uint64_t, std::string>> solution("solution");
+    const SolutionRecord solution("solution");
     const bool uses_register = mode == "register-after-finish";
-    if (context.get_round().index > 0) {
+    if (context.get_round().index == 2 && mode == "witness-as-answer") {
+      context.add(context.get_round().bound);
+    } else if (context.get_round().index > 0) {
       std::uint64_t bound = context.get_round().bound;
-      if (mode == "witness-after-finish") {
+      if (mode.starts_with("witness")) {
         bound = solution.read(context).value.value_or(0);
       } else if (mode != "bound-from-set-up") {
         bound = uses_register ? maximum.read(context) : best.read(context).value.value_or(0);
@@ -232,8 +235,11 @@ struct StoppingSearch {
 
   [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, const Result& result,
                                                        lifeline::SetupContext& context) const {
-    const Round next_round{round.index + 1, round.earlier_result + result,
-                           mode.ends_with("set-up") ? Record("best").read(context).value.value_or(0) : 0};
+    Round next_round{round.index + 1, round.earlier_result + result,
+                     mode.ends_with("set-up") ? Record("best").read(context).value.value_or(0) : 0};
+    if (round.index == 1 && (mode == "witness-as-answer" || mode == "witness-ignored")) {
+      next_round.bound = SolutionRecord("solution").read(context).value.value_or(0);
+    }
     return next_round.index < round_count ? std::optional(next_round) : std::nullopt;
   }
 

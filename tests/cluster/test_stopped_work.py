@@ -178,3 +178,17 @@ def test_round_that_prunes_by_an_abandoned_value_that_set_up_code_has_read_fails
     node = cluster.start_node("read-after-finish-and-set-up", 100, log_path, "--rounds", 2, worker_count=2)
     node.assert_exit_code(1)
     assert "rolled_back_update_read" in cluster.read_result()["error"]
+
+
+@pytest.mark.usefixtures("select_worker_kind")
+def test_read_of_a_record_with_a_witness_is_guarded_unless_set_up_code_reads_it(cluster, log_path):
+    node = cluster.start_node("witness-after-finish", 100, log_path, "--rounds", 2, worker_count=2)
+    node.assert_exit_code(1)
+    assert cluster.read_result()["error"].startswith("rolled_back_update_read: the job has ended")
+
+
+@pytest.mark.usefixtures("select_worker_kind")
+def test_set_up_code_may_take_the_answer_from_a_record_that_tasks_read(cluster, log_path):
+    node = cluster.start_node("witness-as-answer", 100, log_path, "--rounds", 3, worker_count=2)
+    node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == 100

@@ -60,9 +60,10 @@ enum class Opcode : std::uint32_t {
   find_references = 14,          ///< Returns the constants to which the objects of all shards refer.
   track_references = 15,         ///< All shards begin to record which of these constants any argument names.
   take_tracked_references = 16,  ///< Ends that, and returns the recorded ones.
-  agree_on_value = 17,   ///< Returns its argument; as a repeated step of set-up code, that of the first.
-  confirm_updates = 18,  ///< The tasks that made these updates have committed (R220).
-  resume_calls = 19,     ///< A client has seen the refusal of its update (R221).
+  agree_on_value = 17,     ///< Returns its argument; as a repeated step of set-up code, that of the first.
+  confirm_updates = 18,    ///< The tasks that made these updates have committed (R220).
+  resume_calls = 19,       ///< A client has seen the refusal of its update (R221).
+  note_witness_read = 20,  ///< Like note_provisional_read, but set-up code can still read the record (R28).
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.
@@ -128,6 +129,9 @@ struct UpdateOrigin {
   std::uint64_t publication_id = 0;  ///< Unique in the job. That publication confirms the update.
   std::uint64_t term = 0;            ///< Of the node's task shard. Its end rolls the task back (R222).
 };
+
+/// The argument of a task's Opcode::read of a record from which set-up code may take the solution (R28).
+inline constexpr BytesView witness_read_argument = "w";
 
 /// One invocation. From its start until `is_done`, the caller reads and writes no other field.
 struct Call {

@@ -183,13 +183,15 @@ class ObjectRef : public NamedRef {
 
   /// Returns the current state; linearizable. That includes the updates of tasks that have not committed. So
   /// a round fails with `rolled_back_update_read` if it ends with a register or record whose value tasks have
-  /// read and no committed task has stored. Storing a value right after reading it does not count. A record
-  /// with a witness is exempt if the search has no solution file, and can read the record in `report` or
-  /// `set_up_next_round`.
+  /// read and no committed task has stored. Storing a value right after reading it does not count. If the
+  /// record has a witness, and the search has no solution file but can read the record in `report` or
+  /// `set_up_next_round`, the job fails only at its end, and only if that code has not read the record since.
   [[nodiscard]] State read(Caller caller) const { return read_async(caller).get_result(); }
 
   Future<State> read_async(Caller caller) const {
-    return start_read(caller, !(holds_witness<Kind> && caller.can_report_objects()));
+    return holds_witness<Kind> && caller.can_report_objects()
+               ? start_read(caller, false, witness_read_argument)
+               : start_read(caller, true);
   }
 
   /// Like read(), for a task whose effects do not depend on whether the task that stored the value commits.
@@ -233,8 +235,8 @@ class ObjectRef : public NamedRef {
   }
 
  private:
-  Future<State> start_read(Caller caller, bool is_guarded) const {
-    CallPointer call = make_object_call(Opcode::read);
+  Future<State> start_read(Caller caller, bool is_guarded, BytesView argument = {}) const {
+    CallPointer call = make_object_call(Opcode::read, Bytes(argument));
     call->is_guarded_read = is_guarded;
     return caller.start_call<State>(std::move(call), [](const Call& completed) {
       return IsImplicit && completed.status == CallStatus::not_found ? State{}

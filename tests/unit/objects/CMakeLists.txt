@@ -2,7 +2,7 @@ lifeline_add_test(objects_test
   SOURCES cache_test.cpp call_router_test.cpp global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
           chosen_homes_test.cpp shard_log_test.cpp large_replies_test.cpp operation_forms_test.cpp record_order_test.cpp
           abandoned_value_test.cpp client_session_test.cpp set_up_steps_test.cpp
-          page_cache_test.cpp page_copy_test.cpp type_id_test.cpp
+          page_cache_test.cpp page_copy_test.cpp type_id_test.cpp witness_read_test.cpp
   DEPENDS lifeline_simulation)
 
 # Each mistake in mistakes.cpp must give exactly one compile error, which matches the pattern.

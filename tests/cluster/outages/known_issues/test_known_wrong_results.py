@@ -63,9 +63,9 @@ def test_set_up_code_passes_no_abandoned_value_as_a_bound(cluster):
     assert_promise(is_exact_or_refused, document, document["result"] == 0)
 
 
-@mark_known_issue("in a search with rounds, no read of a record with a witness is guarded", True)
-def test_read_of_a_record_with_a_witness_is_guarded_unless_set_up_code_reads_it(cluster):
-    document = run_round_after_finish(cluster, "witness-after-finish")
+@mark_known_issue("set-up code that reads a record is assumed to take the answer from it", True)
+def test_set_up_code_that_ignores_the_witness_that_it_reads_gives_no_wrong_result(cluster):
+    document = run_round_after_finish(cluster, "witness-ignored")
     is_exact_or_refused = document["state"] == "failed" or document["result"] == 100
     assert_promise(is_exact_or_refused, document, document["result"] == 0)
 
