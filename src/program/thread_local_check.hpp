@@ -8,7 +8,7 @@
 
 namespace lifeline::detail {
 
-/// Calls `make_search`, and notes a thread_local variable that it changes.
+/// Calls `make_search`, and notes the thread_local variables that it changes.
 void call_with_thread_local_record(const std::function<void()>& make_search);
 
 /// Throws InputError if the calling thread has noted a variable, and the first tasks have another outcome on

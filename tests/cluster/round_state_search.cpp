@@ -9,6 +9,7 @@
 #include <lifeline/skeletons.hpp>
 #include <map>
 #include <mutex>
+#include <random>
 #include <string>
 #include <thread>
 #include <vector>
@@ -321,6 +322,37 @@ struct DrawingSetUp {
   static long report(const Round& round, Result sum) { return round.earlier_sum + sum; }
 };
 
+/// `validate` seeds `rand` anew in each process, and only the later calls of `make_root` draw. The result is
+/// the number of leaves whose node has drawn the weight of their root.
+struct LateDraws : CountedRounds<2> {
+  struct Task {
+    int height = 0;
+    long weight = 0;
+  };
+
+  int height = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "That of the trees", height);
+  }
+
+  static void validate() { std::srand(std::random_device()()); }
+
+  [[nodiscard]] Task make_root(const Round& round) const {
+    copied_weight = round.index > 0 ? std::rand() : 0;  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    return {height, copied_weight};
+  }
+
+  static void execute(Task task, lifeline::Context<LateDraws>& context) {
+    if (task.height > 0) {
+      context.spawn({task.height - 1, task.weight});
+      return context.spawn({task.height - 1, task.weight});
+    }
+    std::this_thread::sleep_for(std::filesystem::exists("slow") ? 300ms : 2ms);
+    context.add(task.weight == copied_weight ? 1 : 0);
+  }
+};
+
 /// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.
 template <bool IsThreadLocal, bool IsReported = false>
 struct RootWeight {
@@ -369,6 +401,40 @@ struct ThreadLocalProblem {
   [[nodiscard]] RootWeight<true> make_search() const {
     thread_height = has_no_root_weight ? weight : -1;
     return {has_no_root_weight ? 0 : weight};
+  }
+};
+
+std::mt19937& get_generator() {
+  thread_local std::mt19937 generator(7);  // NOLINT(cert-msc*)
+  return generator;
+}
+
+/// Sums the indices of 1,024 leaves in a random order.
+struct ShuffledLeaves {
+  using Task = long;
+  using Result = long;
+
+  static Task make_root() { return 1; }
+
+  static void execute(Task task, lifeline::Context<ShuffledLeaves>& context) {
+    if (task >= 1024) {
+      std::this_thread::sleep_for(1ms);
+      return context.add(task - 1024);
+    }
+    const long first = static_cast<long>(get_generator()() % 2);
+    context.spawn((2 * task) + first);
+    context.spawn((2 * task) + 1 - first);
+  }
+};
+
+/// Its `make_search` uses the generator of the tasks, and a variable that they do not touch.
+struct ShuffledProblem {
+  static auto get_derived_data() { return std::tie(); }
+
+  static ShuffledLeaves make_search() {
+    get_generator().seed(8);  // NOLINT(cert-msc*)
+    thread_height = 1;
+    return {};
   }
 };
 
@@ -515,6 +581,12 @@ int main(int argc, char** argv) {
   }
   if (form == "thread_local_problem") {
     return lifeline::run_main<ThreadLocalProblem>(argc, argv);
+  }
+  if (form == "shuffled_leaves") {
+    return lifeline::run_main<ShuffledProblem>(argc, argv);
+  }
+  if (form == "late_draws") {
+    return lifeline::run_main<LateDraws>(argc, argv);
   }
   if (form == "appended_table") {
     return lifeline::run_main<AppendedTable>(argc, argv);

@@ -137,6 +137,11 @@ def test_job_is_refused_if_its_tasks_need_a_thread_local_variable_of_make_search
     assert_output(cluster.run_process("round-state-search", *RUN, 2), "512\n")
 
 
+def test_make_search_and_tasks_may_share_a_thread_local_generator_of_a_function(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "shuffled_leaves")
+    assert_output(cluster.run_process("round-state-search", *RUN), f"{sum(range(1024))}\n")
+
+
 def test_report_of_an_instance_sees_the_thread_local_variable_of_make_root(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "reported_thread_weight")
     assert run_instances(cluster, "round-state-search", RUN, "2\n3\n") == [512 + 2, 768 + 3]
