@@ -3,6 +3,7 @@ lifeline_add_layer(object_access
     confirmation_log.cpp
     constant.cpp
     constant_collector.cpp
+    creation_log.cpp
     deferred_updates.cpp
     object_access.cpp
     rollback_access.cpp

@@ -107,7 +107,7 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   constants_.clear();
   confirmations_.clear();
   next_publication_.reset();
-  latest_creation_.reset();
+  creations_.clear();
   generation_ = generation;
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
@@ -130,7 +130,7 @@ WorkerAccess::CacheScope WorkerAccess::exchange_cache_scope(CacheScope scope) {
 Bytes WorkerAccess::take_deferred_updates() {
   Bytes batch = ObjectAccess::take_deferred_updates();
   next_publication_.reset();
-  latest_creation_.reset();
+  creations_.clear();
   if (confirmations_.take_updates(batch)) {
     gateway_->request_checkpoint();
   }
@@ -147,18 +147,13 @@ void WorkerAccess::announce_confirmation() {
 // shows that it is not, but would have no effect. So the task first repeats the creation as a provisional
 // one.
 void WorkerAccess::track_creation(const CallPointer& call) {
-  const ObjectAddress address = remove_home(call->key.address);
   if (call->opcode == Opcode::create && !is_record_type(call->type)) {
-    latest_creation_ = {call, address, get_value_key(call->type, call->argument)};
-  } else if ((call->opcode == Opcode::update_min || call->opcode == Opcode::update_max) && latest_creation_ &&
-             latest_creation_->address == address) {
-    const auto [creation, unused_address, value_key] = std::exchange(latest_creation_, {}).value();
-    if (creation->is_done != 0 && creation->status == CallStatus::ok &&
-        value_key == get_value_key(call->type, call->argument)) {
-      const CallPointer repetition = make_call(call->key, call->type, Opcode::create, call->argument);
-      make_call_provisional(*repetition, *proposer_);
-      gateway_->submit_call(generation_, repetition);
-    }
+    creations_.add_creation(call);
+  } else if ((call->opcode == Opcode::update_min || call->opcode == Opcode::update_max) &&
+             creations_.take_creation(*call, [this](const Call& creation) { wait_for_call(creation); })) {
+    const CallPointer repetition = make_call(call->key, call->type, Opcode::create, call->argument);
+    make_call_provisional(*repetition, *proposer_);
+    gateway_->submit_call(generation_, repetition);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "object_access/call_window.hpp"
 #include "object_access/confirmation_log.hpp"
 #include "object_access/constant_collector.hpp"
+#include "object_access/creation_log.hpp"
 #include "object_access/spin_waiter.hpp"
 #include "objects/gateway.hpp"
 #include "objects/node_caches.hpp"
@@ -94,12 +95,7 @@ class WorkerAccess : public ObjectAccess {
   std::uint64_t generation_ = 0;
   std::optional<Proposer> proposer_;
   ConfirmationLog confirmations_;
-  struct Creation {
-    CallPointer call;
-    ObjectAddress address;  ///< Without the home index.
-    std::uint64_t value_key = 0;
-  };
-  std::optional<Creation> latest_creation_;  ///< Of an object that is no record, since the last publication.
+  CreationLog creations_;
   struct NextPublication {
     std::uint64_t id = 0;
     std::size_t hashed_byte_count = 0;

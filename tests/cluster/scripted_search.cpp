@@ -174,7 +174,17 @@ struct ScriptedSearch {
         return;
       }
     } catch (const lifeline::ObjectError&) {
-      best.create(context, cost);
+      auto creation = best.create_async(context, cost);
+      if (script == "created_register_with_pending_creation") {
+        best.update_min(context, cost);
+        return context.add(1);
+      }
+      creation.get_result();
+    }
+    if (script == "created_register_with_second_creation") {
+      lifeline::GlobalRef<lifeline::Register<Integer>>("other").create(context, cost);
+    } else if (script == "created_register_with_worse_update") {
+      best.update_min(context, cost + 1);
     }
     if (script != "created_register_without_update") {
       best.update_min(context, cost);

@@ -94,8 +94,11 @@ def test_read_of_a_rolled_back_update_fails_the_job(cluster, pattern, name):
 
 
 @pytest.mark.parametrize("has_crash", [False, True])
-def test_update_with_the_value_of_the_creation_is_guarded(cluster, has_crash):
-    start_script(cluster, 5, "created_register")
+@pytest.mark.parametrize(
+    "suffix", ["", "_with_second_creation", "_with_worse_update", "_with_pending_creation"]
+)
+def test_update_with_the_value_of_the_creation_is_guarded(cluster, suffix, has_crash):
+    start_script(cluster, 5, f"created_register{suffix}")
     node = wait_for_blocked_task(cluster)
     cluster.kill_nodes([node] if has_crash else [])
     (cluster.directory / "release").touch()
