@@ -59,6 +59,7 @@ class RootStates::Check {
       has_effect = !find_effect().empty();
       call_duration_ = get_monotonic_time() - start_time;
     }
+    has_effect |= !generator_states_.empty();  // A task that draws would take numbers from a later call.
     has_shared_effect_ = has_effect;
     if (has_effect) {
       start_counting_batches();
