@@ -104,7 +104,7 @@ Only numbers and vectors are compared, since the nodes of a map and the buffer o
 | Refuse a construction that draws from that state | The first version. It refused a `validate` and a `make_root` that both drew, without an effect on the result. |
 | **Send the state only if the construction draws from it** | Chosen. A saved job without it continues as it is. The linker wraps the calls, so those of shared libraries are missed. |
 
-With rounds, a forked child first ran the start of the job to find a draw. It missed later rounds and a `set_up` that waits, so such a search now always gets the state.
+With rounds, a forked child first ran the start of the job to find a draw. It missed later rounds and a `set_up` that waits, so such a search gets the state, [unless it varies and the trial finds no draw](bugs/clock-seed-refuses-nodes-of-rounds.md).
 
 | Option for the draws of set-up code and `make_root` | Outcome |
 |---|---|

@@ -10,6 +10,6 @@
 
 See [the decision](../state-outside-the-problem.md#generators-of-the-c-library).
 
-- **Cost.** A command with another state than the recorded one parses twice more, and waits 1.1 s. With rounds, a joiner by `--seed` or `--hosts` that seeds from the clock is refused, now also if no round draws (`test_known_seeds.py`).
-- **Later finds** of a model that tested this. Set-up code in a process that had missed a round without states drew the numbers of its `make_root` again; it now repeats that call in a forked child. Nodes that seed from the clock and start together on a new directory can be refused, which is open.
+- **Cost.** A command with another state than the recorded one parses twice more, and waits 1.1 s. A joiner by `--seed` or `--hosts` that seeds from the clock is refused if the first round draws (`test_known_seeds.py`).
+- **Later finds** of a model that tested this. Set-up code in a process that had missed a round without states drew the numbers of its `make_root` again; it now repeats that call in a forked child. Nodes that seed from the clock and start together on a new directory were [refused although nothing drew](clock-seed-refuses-nodes-of-rounds.md).
 - **Tests.** `test_seeds.py`

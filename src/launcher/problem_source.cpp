@@ -183,7 +183,7 @@ void parse_problem_arguments(Program& program, const ArgumentValues& values, Nod
 }
 
 void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeSettings& settings,
-                           bool has_nodes) {
+                           bool has_nodes, bool is_only_parser) {
   Bytes& problem = settings.problem.value();
   const bool has_instances = InstanceList::is_encoded_list(problem);
   const Bytes generator_states = has_nodes ? encode_private_generators() : Bytes();
@@ -210,7 +210,15 @@ void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeS
   const bool is_required = has_initial_solution(program, values) && !has_instances;
   // The machine of a job check need not be able to run the search.
   if (is_required || !settings.is_job_check) {
-    needs_states |= verify_construction(program, problem, has_nodes && !is_recorded, is_required);
+    const PrivateDraws draws = verify_construction(program, problem, has_nodes && !is_recorded, is_required);
+    // Commands with other seeds get the same problem, if the first round does not depend on the seed.
+    if (draws == PrivateDraws::possible_in_rounds && !is_only_parser && !has_instances &&
+        has_varying_seed(program, values) && !may_draw_in_first_round(program)) {
+      problem += encode_generator_states(false, false);
+      restore_generator_states(problem);  // This process has already loaded the problem without a suffix.
+      return;
+    }
+    needs_states |= draws != PrivateDraws::none;
   }
   if (needs_states && has_instances) {
     throw InputError(

@@ -17,8 +17,10 @@ void parse_instance_arguments(const Program& program, const std::string& path, c
 
 /// Follows either of them, and constructs the search if that may refuse the problem. Throws InputError.
 /// It appends the states of the C library's generators to the problem if the nodes need them.
+/// `is_only_parser` is false if other commands may parse the same arguments before the job directory has the
+/// problem.
 void verify_parsed_problem(Program& program, const ArgumentValues& values, NodeSettings& settings,
-                           bool has_nodes);
+                           bool has_nodes, bool is_only_parser);
 
 /// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.
 void read_problem_from_directory(NodeSettings& settings);

@@ -329,10 +329,10 @@ class ProgramCommands {
 
   [[nodiscard]] bool has_instances() const { return !instances_path_.empty(); }
 
-  void parse_problem(bool has_nodes = true) {
+  void parse_problem(bool has_nodes = true, bool is_only_parser = false) {
     has_instances() ? parse_instance_arguments(*program_, instances_path_, problem_values_, node_)
                     : parse_problem_arguments(*program_, problem_values_, node_);
-    verify_parsed_problem(*program_, problem_values_, node_, has_nodes);
+    verify_parsed_problem(*program_, problem_values_, node_, has_nodes, is_only_parser);
     verify_stored_derived_data(*program_, node_);
   }
 
@@ -413,7 +413,7 @@ class ProgramCommands {
       read_problem_from_directory(node_);
     }
     if (!node_.problem) {
-      parse_problem();
+      parse_problem(true, machine_.hosts.empty());
     }
     for (const CLI::Option* option : command.get_options()) {
       if (option->get_group() == node_group && option->count() > 0) {

@@ -7,6 +7,7 @@
 
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/search_program.hpp"
+#include "object_access/worker_access.hpp"
 #include "os/forked_call.hpp"
 #include "os/static_variables.hpp"
 #include "program/function_statics.hpp"
@@ -55,6 +56,20 @@ class Verification {
   bool has_worker_roots_ = false;
 };
 
+/// Runs the set-up code of the first round, and its `make_root`.
+void start_first_round(const Program& program) {
+  const std::unique_ptr<WorkerService> service = make_sequential_access();
+  service->begin_phase({});
+  const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
+  if (bag->is_set_up()) {
+    bag->load_chunk({});
+    bag->process_tasks({});
+    const Phase phase{.index = 1, .input = program.finish_phase({}, bag->take_result()).output};
+    service->begin_phase(phase);
+    std::ignore = program.make_bag(phase, service.get());
+  }
+}
+
 }  // namespace
 
 void note_undeclared_search(bool is_undeclared) {
@@ -91,11 +106,11 @@ Bytes encode_private_generators() {
              : Bytes();
 }
 
-bool verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required) {
+PrivateDraws verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required) {
   Verification verification(has_nodes);  // NOLINT(misc-const-correctness): the generators' calls change it.
   if (!is_required && !verification.has_private_generator() &&
       !(has_undeclared_search && StaticVariables::has_only_sections())) {
-    return false;
+    return PrivateDraws::none;
   }
   program.load_problem(problem);
   try {
@@ -118,13 +133,26 @@ bool verify_construction(Program& program, BytesView problem, bool has_nodes, bo
                    [&](WorkerBag& /*bag*/) { return std::exchange(is_first_batch, false); });
       return encode(verification.has_private_draw());
     };
-    return call_in_forked_child(has_draw, {}) != encode(false);
+    return call_in_forked_child(has_draw, {}) != encode(false) ? PrivateDraws::in_construction
+                                                               : PrivateDraws::none;
   }
-  // Any round may draw.
+  if (verification.has_private_draw()) {
+    return PrivateDraws::in_construction;
+  }
   const char* const conflict =
       verification.has_private_generator() ? program.find_instance_conflict() : nullptr;
-  return verification.has_private_draw() ||
-         (conflict != nullptr && std::string_view(conflict) == rounds_conflict);
+  return conflict != nullptr && std::string_view(conflict) == rounds_conflict
+             ? PrivateDraws::possible_in_rounds
+             : PrivateDraws::none;
+}
+
+bool may_draw_in_first_round(const Program& program) {
+  const auto has_draw = [&] {
+    Verification verification(true);  // NOLINT(misc-const-correctness): the generators' calls change it.
+    start_first_round(program);
+    return encode(verification.has_private_draw());
+  };
+  return call_in_forked_child(has_draw, {}) != encode(false);
 }
 
 bool is_verifying_construction() {

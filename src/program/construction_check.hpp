@@ -21,10 +21,17 @@ void mark_initial_generators();
 /// problem. It is empty if the nodes have them.
 Bytes encode_private_generators();
 
+/// Where a search draws from a generator whose state the nodes lack.
+enum class PrivateDraws : std::uint8_t { none, in_construction, possible_in_rounds };
+
 /// Constructs the search if `is_required`, or if one of the checks applies, and throws InputError if one
-/// fails. With `has_nodes`, it returns whether the construction has drawn from a private generator, or set-up
-/// code may. No other thread of the runtime may be running.
-[[nodiscard]] bool verify_construction(Program& program, BytesView problem, bool has_nodes, bool is_required);
+/// fails. With `has_nodes`, it also looks for draws. No other thread of the runtime may be running.
+[[nodiscard]] PrivateDraws verify_construction(Program& program, BytesView problem, bool has_nodes,
+                                               bool is_required);
+
+/// Follows verify_construction(). Returns false only if a forked child completes `set_up` and the first
+/// `make_root` without a draw from a private generator.
+bool may_draw_in_first_round(const Program& program);
 
 /// Whether the calling thread is inside verify_construction().
 bool is_verifying_construction();

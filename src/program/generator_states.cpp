@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
 #include <mutex>
@@ -43,6 +44,8 @@ class UnobservedCalls {
 };
 
 LIFELINE_RUNTIME_SECTION constinit std::mutex draw_mutex;
+
+LIFELINE_RUNTIME_SECTION constinit std::atomic<bool> has_empty_suffix = false;
 
 /// The `make_root` of a late bag can run beside set-up code.
 LIFELINE_RUNTIME_SECTION constinit std::mutex states_mutex;
@@ -96,6 +99,9 @@ BytesView restore_generator_states(BytesView problem) {
     return problem;
   }
   auto states = Decoder(problem.substr(prefix.size())).read<GeneratorStates>();
+  if (states.random_words.empty() && !states.rand48_words) {
+    has_empty_suffix = true;
+  }
   const UnobservedCalls own_calls;
   const std::scoped_lock lock(states_mutex);
   if (!states.random_words.empty()) {
@@ -110,6 +116,10 @@ BytesView restore_generator_states(BytesView problem) {
 }
 
 // NOLINTEND(concurrency-mt-unsafe)
+
+bool has_process_seeds() {
+  return has_empty_suffix;
+}
 
 GeneratorScope::GeneratorScope(std::function<void()> on_first_call)
     : outer_scope_(std::exchange(current_scope, this)), on_first_call_(std::move(on_first_call)) {}

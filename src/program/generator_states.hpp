@@ -19,6 +19,10 @@ Bytes encode_generator_states(bool includes_random, bool includes_rand48);
 /// Returns `problem` without such a suffix. If it has one, this sets the generators to its states.
 BytesView restore_generator_states(BytesView problem);
 
+/// Whether the problem has a suffix that selects no generator. Each process then keeps a seed of its own, so
+/// all rounds that set-up code returns need states.
+bool has_process_seeds();
+
 /// While it exists, it observes the calling thread's calls of the generators.
 class GeneratorScope {
  public:

@@ -50,6 +50,9 @@ PhaseOutcome RoundGenerators::call_set_up(BytesView round, const std::function<v
     set_up_round_ = hash_bytes(round);
     set_up_states_ = encode_present_states();
   });
+  if (has_process_seeds() && get_states(round).empty()) {
+    GeneratorScope::note_call();  // From the next round on, all processes continue the sequence of this one.
+  }
   PhaseOutcome outcome = set_up();
   const bool has_present_states = generators.has_call() || !states;
   if (!outcome.is_final && (has_present_states || !states->empty())) {

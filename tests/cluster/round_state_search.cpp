@@ -502,6 +502,9 @@ struct DrawnTree {
 
   void visit(const State& state, Result& result) const {
     std::this_thread::sleep_for(1ms);
+    if (std::filesystem::exists("task_draws")) {
+      std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    }
     result += state.height == 0 ? search_weight + thread_height : 0;
   }
 };

@@ -46,6 +46,19 @@ def test_command_with_another_constant_seed_does_not_get_the_stored_result(clust
     assert "holds a job with a different problem" in second.read_stderr()
 
 
+def test_nodes_with_different_varying_seeds_share_a_job_whose_later_rounds_draw(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "late_draws")
+    (cluster.directory / "slow").touch()
+    nodes = [cluster.start_node(8, worker_count=1) for _ in range(3)]
+    nodes[0].wait_for_event("joined")
+    options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
+    nodes.append(cluster.start_node(*options, "--job-dir", "private", 8, worker_count=1))
+    for node in nodes:
+        node.wait_for_event("joined")
+    (cluster.directory / "slow").unlink()
+    assert cluster.wait_for_result()["result"] == 3 * LEAF_COUNT
+
+
 def test_set_up_that_waits_draws_from_the_seed_of_validate(cluster):
     process = cluster.run_process(PROGRAM, "run", "--workers", 2, "--delay-s", 8)
     assert_output(process, f"{compute_expected_sum(1)}\n")
@@ -93,6 +106,13 @@ def test_each_worker_and_instance_draws_the_numbers_of_its_seed(cluster, monkeyp
     assert_output(cluster.run_process(PROGRAM, *command, seeds[0]), f"{expected_sums[0]}\n")
     monkeypatch.setenv("MAIN_FORM", "drawn_weights")
     assert run_instances(cluster, PROGRAM, command, "".join(f"{seed}\n" for seed in seeds)) == expected_sums
+
+
+def test_tasks_that_draw_do_not_change_the_root_state_of_another_worker(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "drawn_weights_with_moves")
+    (cluster.directory / "task_draws").touch()
+    expected_sum = 64 * sum(number % 100 for number in draw_numbers(1, 4)[1::2])
+    assert_output(cluster.run_process(PROGRAM, "run", "--workers", 4, 1), f"{expected_sum}\n")
 
 
 def test_space_with_moves_draws_from_the_seed_of_validate(cluster):

@@ -1,5 +1,6 @@
 """The state of `rand` neither excludes a node that has the same arguments, nor changes a result."""
 
+import json
 import time
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
@@ -26,3 +27,25 @@ def test_each_call_of_make_root_draws_the_same_numbers(cluster, monkeypatch):
     expected_sum = int(cluster.run_process("round-state-search", "sequential", 1).read_stdout())
     actual_sum = int(cluster.run_process("round-state-search", "run", "--workers", 2, 1).read_stdout())
     assert_promise(actual_sum == expected_sum, actual_sum, abs(actual_sum - expected_sum) < 64 * 100)
+
+
+@mark_known_issue("tasks draw during the `make_search` of another instance", is_deterministic=False)
+def test_tasks_that_draw_do_not_change_another_instance(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "drawn_weights")
+    path = cluster.directory / "lines"
+    path.write_text("".join(f"{seed}\n" for seed in range(1, 13)))
+
+    def run_instances(*command):
+        process = cluster.run_process("round-state-search", *command, "--json", "--instances", path)
+        process.assert_exit_code(0)
+        return json.loads(process.read_stdout())["result"]["instances"]
+
+    expected_sums = [line["result"] for line in run_instances("sequential")]
+    if HAS_TRIGGER:
+        (cluster.directory / "task_draws").touch()
+    lines = run_instances("run", "--workers", 4)
+    has_known_symptom = all(
+        0 <= line["result"] < 64 * 200 if "result" in line else "make_search" in line["error"]
+        for line in lines
+    )
+    assert_promise([line.get("result") for line in lines] == expected_sums, lines, has_known_symptom)
