@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <list>
 #include <variant>
 
 #include "instances/instance_access.hpp"
@@ -28,6 +29,8 @@ constexpr InstanceIndex range_part_count = 16;
 constexpr Duration min_age_for_split = std::chrono::milliseconds(20);
 /// The precision of a ledger's bounds, in their distance from the first one. It limits the ledger's size.
 constexpr int bound_bit_count = 10;
+/// For each worker. Each such thread keeps the memory of its thread_local variables.
+constexpr std::size_t max_root_thread_count = 4;
 
 // Snapshots store these encodings.
 
@@ -91,7 +94,14 @@ struct Piece {
   /// All that the instance has published, while this worker has run all of its tasks.
   std::optional<InstanceResult> private_total;
   Time start_time = get_monotonic_time();
-  bool has_thread = false;  ///< An InstanceThread has been started for this piece.
+  bool has_thread = false;  ///< An InstanceThread serves this piece.
+};
+
+/// A thread whose thread_local variables `make_root` has set. It serves further pieces of its instance.
+struct RootThread {
+  InstanceIndex index = 0;
+  std::shared_ptr<const Program> program;  ///< The variables may point into its search.
+  std::shared_ptr<InstanceThread> thread;
 };
 
 class InstanceBag final : public WorkerBag {
@@ -238,7 +248,7 @@ class InstanceBag final : public WorkerBag {
     }
     // Each bag of a space with moves calls `make_root`, which may append to a thread_local table.
     if (!std::exchange(piece_->has_thread, true)) {
-      thread_.emplace();
+      thread_ = std::make_shared<InstanceThread>();
       lacks_root_variables_ = true;
     }
     thread_->call_function(function);
@@ -259,7 +269,29 @@ class InstanceBag final : public WorkerBag {
       retry_failed_allocation();
       get_delta() = {.line = format_failed_line(piece_->header.index)};
       end_other_pieces();
+      root_threads_.remove_if([this](const RootThread& entry) { return entry.thread == thread_; });
       piece_.reset();
+    }
+  }
+
+  void reuse_root_thread() {
+    const auto entry = std::ranges::find(root_threads_, piece_->header.index, &RootThread::index);
+    if (entry != root_threads_.end()) {
+      root_threads_.splice(root_threads_.end(), root_threads_, entry);
+      thread_ = entry->thread;
+      piece_->has_thread = true;
+    }
+  }
+
+  /// Gives the new `thread_` the thread_local variables of `make_root`.
+  void set_root_variables() {
+    const InstanceIndex index = piece_->header.index;
+    if (instances_->needs_root_call(index) &&
+        instances_->load_root(index, *piece_->program->make_bag({}, &piece_->access))) {
+      root_threads_.push_back({index, piece_->program, thread_});
+      if (root_threads_.size() > max_root_thread_count) {
+        root_threads_.pop_front();
+      }
     }
   }
 
@@ -275,6 +307,7 @@ class InstanceBag final : public WorkerBag {
   void resume_instance(const PieceHeader& header, BytesView chunk) {
     piece_ = std::make_unique<Piece>(header, service_);
     piece_->access.share_records();
+    reuse_root_thread();
     call_user_code([&] {
       load_piece(chunk);
       if (header.program_hash == program_hash_ &&
@@ -294,14 +327,10 @@ class InstanceBag final : public WorkerBag {
     }
     piece_->program = instances_->acquire_program(piece_->header.index, is_shared());
     if (std::exchange(lacks_root_variables_, false) && !chunk.empty()) {
-      call_make_root([&] { piece_->program->make_bag({}, &piece_->access)->load_chunk({}); });
+      set_root_variables();
     }
     piece_->bag = piece_->program->make_bag({}, &piece_->access);
-    call_make_root([&] { piece_->bag->load_chunk(chunk); });
-  }
-
-  void call_make_root(const std::function<void()>& make_root) const {
-    instances_->call_make_root(piece_->header.index, make_root);
+    instances_->call_make_root(piece_->header.index, [&] { piece_->bag->load_chunk(chunk); });
   }
 
   void check_features() const {
@@ -385,7 +414,8 @@ class InstanceBag final : public WorkerBag {
   std::uint64_t token_seed_ = generate_random_number();
   std::uint64_t token_word_count_ = 0;
   InstanceRange range_;
-  std::optional<InstanceThread> thread_;  ///< The piece's bag may point to its variables.
+  std::list<RootThread> root_threads_;      ///< The most recently used one is last.
+  std::shared_ptr<InstanceThread> thread_;  ///< The piece's bag may point to its variables.
   bool lacks_root_variables_ = false;  ///< `thread_` has not called `make_root`, which may set its variables.
   std::unique_ptr<Piece> piece_;
   InstanceResults delta_;  ///< Since the last take_result().

@@ -17,8 +17,8 @@ namespace {
 /// The large results of running instances get this part of a report, since each byte delays the next one.
 constexpr std::size_t running_size_divisor = 32;
 
-/// Lines wait for the descriptions, so constructing searches only for those takes at most a tenth of the
-/// time, with a burst of a tenth of `construction_credit_duration`.
+/// Lines wait for the descriptions, so constructing searches and roots only for those takes at most a tenth
+/// of the time, with a burst of a tenth of `construction_credit_duration`.
 constexpr int construction_time_divisor = 10;
 constexpr Duration construction_credit_duration = std::chrono::seconds(2);
 
@@ -37,7 +37,9 @@ void call_after_root(const InstanceSet& instances, InstanceIndex index, const Pr
     const std::unique_ptr<WorkerService> service = make_sequential_access();
     service->begin_phase({});
     const std::unique_ptr<WorkerBag> bag = program.make_bag({}, service.get());
-    instances.call_make_root(index, [&] { bag->load_chunk({}); });
+    if (instances.needs_root_call(index)) {
+      instances.load_root(index, *bag);
+    }
     function();
   });
 }
@@ -144,15 +146,23 @@ std::string InstanceReporter::format_line(InstanceIndex index, const InstanceRes
 
 std::shared_ptr<const Program> InstanceReporter::find_running_program(InstanceIndex index) const {
   const Time start_time = get_monotonic_time();
-  if (const std::scoped_lock lock(mutex_);
-      start_time < construction_time_ && !instances_->has_program(index)) {
+  if (!has_construction_credit() && !instances_->has_program(index)) {
     return nullptr;
   }
   std::shared_ptr<const Program> program = instances_->acquire_program(index, false);
+  record_construction(start_time);
+  return program;
+}
+
+bool InstanceReporter::has_construction_credit() const {
+  const std::scoped_lock lock(mutex_);
+  return get_monotonic_time() >= construction_time_;
+}
+
+void InstanceReporter::record_construction(Time start_time) const {
   const std::scoped_lock lock(mutex_);
   construction_time_ = std::max(construction_time_, start_time - construction_credit_duration) +
                        (construction_time_divisor * (get_monotonic_time() - start_time));
-  return program;
 }
 
 std::string InstanceReporter::add_bounds(std::string text, InstanceIndex index, const InstanceResult& result,
@@ -164,7 +174,15 @@ std::string InstanceReporter::add_bounds(std::string text, InstanceIndex index, 
       return text;
     }
     programs[index] = program;
+    const bool needs_root_call = instances_->needs_root_call(index);
+    if (needs_root_call && !has_construction_credit()) {
+      return text;
+    }
+    const Time start_time = get_monotonic_time();
     call_after_root(*instances_, index, *program, [&] {
+      if (needs_root_call) {
+        record_construction(start_time);
+      }
       text = add_progress_members(text, program->find_progress_reporter()->report_progress(
                                             {}, result.results.combine_parts(*program), {pending_bound}));
     });

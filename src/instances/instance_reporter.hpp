@@ -35,6 +35,9 @@ class InstanceReporter final : public ProgressReporter {
                                                       const InstanceResults& results) const;
   /// Returns null if the search would have to be constructed, and others have used up the time for that.
   [[nodiscard]] std::shared_ptr<const Program> find_running_program(InstanceIndex index) const;
+  [[nodiscard]] bool has_construction_credit() const;
+  /// Charges the time since `start_time` to the credit.
+  void record_construction(Time start_time) const;
   /// Adds the incumbent and the bound of a running instance to the JSON object `text`, if it can.
   [[nodiscard]] std::string add_bounds(std::string text, InstanceIndex index, const InstanceResult& result,
                                        BoundRank pending_bound, Programs& programs) const;
@@ -43,7 +46,7 @@ class InstanceReporter final : public ProgressReporter {
   mutable std::mutex mutex_;
   mutable std::map<InstanceIndex, std::string> formatted_lines_;
   mutable Programs running_programs_;  ///< Those of the latest report, which the next one needs again.
-  mutable Time construction_time_{};   ///< From this time on, find_running_program() may construct a search.
+  mutable Time construction_time_{};   ///< From this time on, add_bounds() may construct a search or a root.
 };
 
 }  // namespace lifeline::detail

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "os/system.hpp"
 #include "program/generator_states.hpp"
 #include "program/instance_verification.hpp"
@@ -145,6 +143,25 @@ void InstanceSet::call_make_root(InstanceIndex index, const std::function<void()
   make_root();
 }
 
+bool InstanceSet::needs_root_call(InstanceIndex index) const {
+  if (!needs_instance_threads()) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  return !pure_root_indices_.contains(index);
+}
+
+bool InstanceSet::load_root(InstanceIndex index, WorkerBag& bag) const {
+  const StaticVariables values = StaticVariables::record_thread_values();
+  call_make_root(index, [&] { bag.load_chunk({}); });
+  if (values.find_changed_variable()) {
+    return true;
+  }
+  const std::scoped_lock lock(mutex_);
+  pure_root_indices_.insert(index);
+  return false;
+}
+
 bool InstanceSet::has_program(InstanceIndex index) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = programs_.find(index);
@@ -166,6 +183,7 @@ std::shared_ptr<const Program> InstanceSet::find_or_make_program(InstanceIndex i
   } else if (programs_.size() >= purge_size_) {
     std::erase_if(programs_, [](const auto& entry) { return entry.second.expired(); });
     std::erase_if(generator_states_, [this](const auto& entry) { return !programs_.contains(entry.first); });
+    std::erase_if(pure_root_indices_, [this](InstanceIndex entry) { return !programs_.contains(entry); });
     purge_size_ = (2 * programs_.size()) + 1;
   }
   std::shared_ptr<const Program> program = programs_[index].lock();

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "instances/instance_list.hpp"
 #include "instances/task_write_detector.hpp"
@@ -44,6 +45,12 @@ class InstanceSet {
   /// The caller must hold its program.
   void call_make_root(InstanceIndex index, const std::function<void()>& make_root) const;
 
+  /// Whether a new InstanceThread must call load_root() before it runs other code of the instance.
+  [[nodiscard]] bool needs_root_call(InstanceIndex index) const;
+  /// Loads the root into `bag`, on a new InstanceThread. Returns whether that has changed a thread_local
+  /// variable. It never has in a space with moves, whose bag calls `make_root` later.
+  bool load_root(InstanceIndex index, WorkerBag& bag) const;
+
   /// Whether this process has the program of the instance, or is constructing it.
   [[nodiscard]] bool has_program(InstanceIndex index) const;
 
@@ -71,6 +78,7 @@ class InstanceSet {
   mutable std::optional<std::uint64_t> fingerprint_;
   mutable std::map<InstanceIndex, std::weak_ptr<const Program>> programs_;
   mutable std::map<InstanceIndex, Bytes> generator_states_;  ///< Of those whose `make_search` has used one.
+  mutable std::set<InstanceIndex> pure_root_indices_;  ///< Those for which load_root() has returned false.
   mutable std::size_t purge_size_ = 0;  ///< The size of `programs_` at which its expired entries are erased.
   mutable std::deque<std::shared_ptr<const Program>> recent_programs_;
 };

@@ -452,6 +452,7 @@ struct AppendedTable {
   }
 
   [[nodiscard]] State make_root() const {
+    std::cerr << "make_root call\n";
     thread_weights.push_back(1);
     return height;
   }
@@ -474,6 +475,54 @@ struct AppendedTable {
   }
 
   [[nodiscard]] auto make_search() const { return lifeline::Enumeration(*this); }
+};
+
+/// A path of long tasks, each of which becomes a chunk. Each call of `make_root` prints a line.
+struct LoggedPath {
+  struct State {
+    int depth = 0;
+    bool has_child = false;
+  };
+  using Value = int;
+  static constexpr lifeline::Goal goal = lifeline::Goal::maximize;
+
+  int length = 0;
+  bool sets_variable = false;
+  int root_delay_ms = 0;
+  int task_delay_ms = 10;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("length", "That of the path", length);
+    arguments.add_flag("--sets-variable", "`make_root` sets a thread_local variable", sets_variable);
+    arguments.add("--root-delay-ms", "The duration of `make_root`", root_delay_ms);
+    arguments.add("--task-delay-ms", "The duration of a task", task_delay_ms);
+  }
+
+  [[nodiscard]] State make_root() const {
+    std::cerr << "make_root call\n";
+    std::this_thread::sleep_for(std::chrono::milliseconds(root_delay_ms));
+    if (sets_variable) {
+      thread_weights.push_back(length);
+    }
+    return {};
+  }
+
+  bool make_next_child(State& parent, State& child) const {
+    if (parent.depth == length || std::exchange(parent.has_child, true)) {
+      return false;
+    }
+    if (sets_variable && thread_weights != std::vector{length}) {
+      throw std::logic_error("the thread has not called this instance's `make_root` exactly once");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(task_delay_ms));
+    child = {.depth = parent.depth + 1};
+    return true;
+  }
+
+  static std::optional<Value> get_value(const State& state) { return state.depth; }
+  [[nodiscard]] Value get_bound(const State& /*state*/) const { return length + 1; }
+  static int get_witness(const State& state) { return state.depth; }
+  [[nodiscard]] auto make_search() const { return lifeline::BranchAndBound(*this); }
 };
 
 /// The pause lets calls on other threads overlap.
@@ -590,6 +639,9 @@ int main(int argc, char** argv) {
   }
   if (form == "late_draws") {
     return lifeline::run_main<LateDraws>(argc, argv);
+  }
+  if (form == "logged_path") {
+    return lifeline::run_main<LoggedPath>(argc, argv);
   }
   if (form == "appended_table") {
     return lifeline::run_main<AppendedTable>(argc, argv);

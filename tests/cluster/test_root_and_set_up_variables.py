@@ -3,6 +3,7 @@
 import json
 import platform
 import subprocess
+import time
 
 import pytest
 
@@ -116,6 +117,20 @@ def test_stolen_tasks_of_an_instance_see_the_thread_local_variable_of_make_root(
 def test_instance_with_moves_calls_make_root_once_on_each_thread(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "appended_table")
     assert run_instances(cluster, "round-state-search", RUN, "11\n10\n") == [2048, 1024]
+
+
+@pytest.mark.parametrize("options", ["", "--root-delay-ms 200", "--root-delay-ms 200 --sets-variable"])
+def test_chunks_and_progress_reports_of_an_instance_do_not_repeat_make_root(cluster, monkeypatch, options):
+    monkeypatch.setenv("MAIN_FORM", "logged_path")
+    path = write_file(cluster, "lines", f"400 {options}\n401 {options}\n")
+    start_time = time.monotonic()
+    process = cluster.run_process("round-state-search", "run", "--workers", 2, "--json", "--instances", path)
+    process.assert_exit_code(0)
+    duration_s = time.monotonic() - start_time
+    lines = json.loads(process.read_stdout())["result"]["instances"]
+    assert [line["result"]["optimum"] for line in lines] == [400, 401]
+    # An instance needs at most 5 calls. Progress reports may spend a tenth of the time on further ones.
+    assert 2 <= process.read_stderr().count("make_root call") <= 16 + duration_s / 2
 
 
 def test_instance_whose_make_search_sets_a_thread_local_variable_fails(cluster, monkeypatch):

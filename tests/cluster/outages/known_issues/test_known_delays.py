@@ -1,5 +1,6 @@
 """The documented bounds on the lag of `add`, on joins, leaves and efficiency."""
 
+import json
 import re
 import signal
 import sys
@@ -96,3 +97,17 @@ def test_add_is_visible_within_10_s_with_a_slow_combine(cluster, start_client):
         lag_s = read_unix_time_s - (latest_add_time_s + 1)
         assert_time_promise(lag_s, MAX_ADD_LAG_S, 60, "the visibility of an `add`")
         time.sleep(0.5)
+
+
+@mark_known_issue("each chunk of an instance gets a new bag", is_deterministic=False)
+def test_worker_calls_make_root_once_for_an_instance_with_moves(cluster, monkeypatch, tmp_path):
+    monkeypatch.setenv("MAIN_FORM", "appended_table")
+    path = tmp_path / "lines"
+    path.write_text("11\n10\n")
+    command = ["run", "--workers", 4] if HAS_TRIGGER else ["sequential"]
+    process = cluster.run_process("round-state-search", *command, "--json", "--instances", path)
+    process.assert_exit_code(0)
+    lines = json.loads(process.read_stdout())["result"]["instances"]
+    assert [line["result"] for line in lines] == [2048, 1024]
+    call_count = process.read_stderr().count("make_root call")
+    assert_promise(call_count <= 2 * 4, f"{call_count} calls of `make_root`", call_count <= 2 * (2048 + 1024))
