@@ -5,6 +5,14 @@
 
 namespace {
 
+/// Returns true only for the first `leaf_index` of the job. The chunk of a fixed leaf could wait behind
+/// others that never end.
+bool claim_finish(std::uint64_t leaf_index) {
+  std::error_code error;
+  std::filesystem::create_symlink(std::to_string(leaf_index), "finishing-leaf", error);
+  return std::filesystem::read_symlink("finishing-leaf") == std::to_string(leaf_index);
+}
+
 struct FeatureSearch {
   struct Task {
     int depth = 0;
@@ -47,7 +55,7 @@ struct FeatureSearch {
     if (task.depth < depth) {
       context.spawn({task.depth + 1, (2 * task.index) + 1});
       context.spawn({task.depth + 1, 2 * task.index});
-    } else if (feature == "finish" && task.index == 500) {
+    } else if (feature == "finish" && task.index % 512 == 500 && claim_finish(task.index)) {
       context.finish();
     } else if (feature == "record") {
       record.propose(context, proposed_value);
