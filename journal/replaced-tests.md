@@ -444,6 +444,7 @@ The new real-process tests up to 6133e2dc also ran once without root, on two cor
 
 The verdicts are model-labelled, by a model that wrote none of these changes. It read every change of an existing test or checker, and the new tests.
 The new real-process and Python tests also ran with and without root, up to 20 at a time on two or three cores of a host with a load of 120. None failed by chance.
+Those that were added after e610de86 were only read.
 
 ### Looser
 
@@ -454,6 +455,7 @@ The new real-process and Python tests also ran with and without root, up to 20 a
 | `test_make_root_of_a_space_with_moves_fills_a_table_once_but_a_slot_for_each_worker`, and the expected failure for states with a pointer | `--append` required the exact result. It now requires a refusal, in an endless tree. | **Weaker, kept,** since the copies of root states were undone. An append that only late tasks read is wrong again, as in 0.4.0, and has an expected failure. The other options keep the exact result. |
 | `test_changed_value_of_a_cached_property_is_passed_by_value`, and its form with a frozen dataclass | Their four cases require a refusal instead of the result. The expected failure has one case, after 300,000 tasks. | **Weaker, kept.** A wrong answer has become a refusal. The case that remains accepts only the sum 0. |
 | `test_same_command_with_another_seed_prints_the_stored_result` | Its second seed comes from the clock, and another constant seed must be refused. | **Narrower, kept.** The expected failure asked for the result of another seed, which would be wrong. |
+| `test_read_of_a_record_with_a_witness_is_guarded_unless_set_up_code_reads_it` | It lost its mark, and requires the named error. | **Narrower, kept.** The case in which set-up code reads the record and ignores it has a strict expected failure. |
 | The tests of a repeated import for closed files, and `test_make_worker_precedes_the_root_and_the_set_up_code_of_any_search`, all new | Deleted with the two fixes that were undone | Each bug has a strict expected failure and a known issue again. The expected failure of a truncation by native code was lost with them, and is **restored** as a case of that for closed files. |
 
 ### As strict or stricter
@@ -464,5 +466,6 @@ The new real-process and Python tests also ran with and without root, up to 20 a
 | `test_copy_and_original_both_finish`, `test_moved_job_keeps_a_file_name_that_is_not_utf8`, `SolutionFile.RunInTheJobDirectoryCopies...` | The exact set or count of the remaining files includes the mark of R134. |
 | The former expected failures of `rand` in set-up code, of a parser's static map, of `is` between local variables and of the caller's log | They keep their workloads, and require what they used to promise. |
 | `test_seed_member_stores_no_cancellation...`, `test_start_during_the_transfer...`, `test_dataclass_keeps_the_attributes_that_are_no_fields` | Further assertions and cases |
+| `test_finish_and_records_belong_to_one_instance` | Its program finishes at the first leaf whose index is 500 modulo 512, instead of leaf 500. The test was wrong: no order of chunks is promised, so that leaf of a tree of depth 50 could wait forever. Still only one leaf finishes, and the assertions are unchanged. |
 | `ported_search.cpp` | The padding of its constant table now always differs between the parser and a task. |
 | The mock of `scancel` | `--state=PENDING` now cancels the pending jobs. |
