@@ -25,6 +25,9 @@ A wrong job runs to its end before it fails.
 
 **Test.** `test_read_of_a_record_with_a_witness_is_guarded_unless_set_up_code_reads_it`, `test_set_up_code_may_take_the_answer_from_a_record_that_tasks_read` and `WitnessReadTest`.
 
+**A regression of this fix.** A second model took the answer from the record in `set_up_next_round`, and let the next round's tasks read it. That noted the read again, and the correct job failed at its end.
+The home now remembers the value that set-up code has read, and notes no read of it. `LaterRoundMayReadAValueThatSetUpCodeHasRead` is the test. `FailsTheJobUntilSetUpCodeReadsTheRecord` had required that failure, and now uses a new value in its second round.
+
 ## Open
 
 - Set-up code that reads the record, for example to log it, and answers with the result still gets a wrong answer. The runtime cannot see what the code does with a value.

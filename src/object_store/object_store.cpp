@@ -180,7 +180,8 @@ std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) con
   if (!stamps_.is_recording() || client_opcode_ || key.group == set_up_group ||
       key.group == provisional_read_group || key.group == held_update_group ||
       key.group == refused_client_group || key.group == history_group || key.group == later_value_group ||
-      key.group == witness_read_group || key.group == unreported_read_group) {
+      key.group == witness_read_group || key.group == unreported_read_group ||
+      key.group == reported_value_group) {
     return std::nullopt;
   }
   return is_hidden_group(key.group) ? ObjectKey{.address = key.address} : key;

@@ -171,6 +171,8 @@ class ObjectStore {
   static constexpr std::uint64_t witness_read_group = 24;
   /// Replaces `witness_read_group` after the round. Only a read by set-up code removes an entry.
   static constexpr std::uint64_t unreported_read_group = 26;
+  /// For each marked record, the key of the value that set-up code has last read.
+  static constexpr std::uint64_t reported_value_group = 28;
 
   static bool is_table_group(std::uint64_t group) { return group % 2 == 1; }
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
@@ -257,7 +259,8 @@ class ObjectStore {
   void note_witness_read(const Operation& operation);
   /// Moves the reads of the phases before `phase_index` to `unreported_read_group`.
   void retain_witness_reads(std::uint64_t phase_index);
-  void erase_witness_reads(const ObjectAddress& address);
+  /// Set-up code now has the record's witness, so neither earlier nor later reads of that value are an error.
+  void note_set_up_read(const Operation& operation);
   [[nodiscard]] std::optional<std::string> describe_witness_read() const;
 
   [[nodiscard]] ValueHistory load_history(const ObjectAddress& address) const;

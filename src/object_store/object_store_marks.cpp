@@ -36,8 +36,8 @@ void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark
 void ObjectStore::erase_mark(const ObjectAddress& address) {
   if (remove_object({.address = address, .group = mark_group}) ||
       remove_object({.address = address, .group = abandoned_mark_group})) {
-    for (const std::uint64_t group :
-         {provisional_read_group, history_group, later_value_group, witness_read_group}) {
+    for (const std::uint64_t group : {provisional_read_group, history_group, later_value_group,
+                                      witness_read_group, reported_value_group}) {
       remove_object({.address = address, .group = group});
     }
     announce_if_watched(address);

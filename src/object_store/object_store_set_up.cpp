@@ -72,7 +72,7 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
     return result;
   }
   if (operation.opcode == Opcode::read && operation.key.group == 0 && is_success(result.status)) {
-    erase_witness_reads(operation.key.address);
+    note_set_up_read(operation);
   }
   put_object(step, operation_hash, make_step_record(operation, result));
   // R201: without its record, a restart executes the step again after the logged requests. It may then have

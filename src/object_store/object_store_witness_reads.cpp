@@ -28,10 +28,14 @@ std::optional<std::string> merge_read_errors(std::optional<std::string> left,
 
 void ObjectStore::note_witness_read(const Operation& operation) {
   const ObjectKey key{.address = operation.key.address, .group = witness_read_group};
+  const std::uint64_t value_key = decode<WitnessRead>(operation.argument).value_key;
+  if (const auto reported = find_object({.address = key.address, .group = reported_value_group});
+      reported && decode<std::uint64_t>(reported->state) == value_key) {
+    return;
+  }
   // An existing entry may belong to an earlier round, and must keep its phase.
   if (get_read_status(operation.key) != CallStatus::ok && !find_object(key) &&
-      get_value_key(operation.type, find_object(operation.key).value().state) ==
-          decode<WitnessRead>(operation.argument).value_key) {
+      get_value_key(operation.type, find_object(operation.key).value().state) == value_key) {
     put_object(key, 0, operation.argument);
   }
 }
@@ -47,9 +51,14 @@ void ObjectStore::retain_witness_reads(std::uint64_t phase_index) {
   }
 }
 
-void ObjectStore::erase_witness_reads(const ObjectAddress& address) {
+void ObjectStore::note_set_up_read(const Operation& operation) {
+  const ObjectAddress& address = operation.key.address;
   for (const std::uint64_t group : {witness_read_group, unreported_read_group}) {
     remove_object({.address = address, .group = group});
+  }
+  if (is_record_type(operation.type) && get_read_status(operation.key) != CallStatus::ok) {
+    put_object({.address = address, .group = reported_value_group}, 0,
+               encode(get_value_key(operation.type, find_object(operation.key).value().state)));
   }
 }
 

@@ -101,13 +101,13 @@ bool ShardLog::restore_piece(BytesView piece, ChangeStamps& stamps) {
 SnapshotId find_required_snapshot(const ObjectStore& store, const Operation& operation,
                                   const OperationResult& result, SnapshotId round_snapshot) {
   const ChangeStamps::Stamps stamps = store.get_stamps().get_stamps(operation.key);
-  if (operation.opcode == Opcode::combine && result.status == CallStatus::ok && result.bytes.empty()) {
-    return stamps.existence;
+  if (result.status == CallStatus::has_home || is_read(store, operation.opcode)) {
+    return stamps.value;
   }
+  const bool is_independent_of_value =
+      operation.opcode == Opcode::combine && result.status == CallStatus::ok && result.bytes.empty();
   // A client may have learned of the round from `status` or a file. An earlier round must not see its update.
-  return result.status == CallStatus::has_home || is_read(store, operation.opcode)
-             ? stamps.value
-             : std::max(stamps.value, round_snapshot);
+  return std::max(is_independent_of_value ? stamps.existence : stamps.value, round_snapshot);
 }
 
 }  // namespace lifeline::detail

@@ -193,10 +193,10 @@ TEST_F(ShardLogTest, StampsOutliveObjectsAndTables) {
   EXPECT_EQ(find_awaited_snapshot(find_entry), 3);
 }
 
-TEST_F(ShardLogTest, OnlyUpdatesThatDoNotCommuteAwaitASnapshotOfTheRound) {
+TEST_F(ShardLogTest, UpdatesAwaitASnapshotOfTheRoundAndReadsDoNot) {
   shard_.context.round_snapshot = 2;
   EXPECT_EQ(find_snapshot_of_read(integer_), 1);
-  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 1);
+  EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { sum_.add(client, 1); }), 2);
   EXPECT_EQ(find_awaited_snapshot([&](SessionCaller& client) { integer_.write(client, 1); }), 2);
 }
 

@@ -69,13 +69,21 @@ class WitnessReadTest : public testing::Test {
 };
 
 TEST_F(WitnessReadTest, FailsTheJobUntilSetUpCodeReadsTheRecord) {
-  store_provisional_value(5);
-  for (int round_index = 0; round_index < 2; ++round_index) {
-    commit_read(5);
+  for (const int value : {5, 6}) {
+    store_provisional_value(value);
+    commit_read(value);
     EXPECT_TRUE(does_job_fail());
     execute_in_set_up(Opcode::read);
     EXPECT_FALSE(does_job_fail());
   }
+}
+
+TEST_F(WitnessReadTest, LaterRoundMayReadAValueThatSetUpCodeHasRead) {
+  store_provisional_value(5);
+  execute_in_set_up(Opcode::read);
+  ++phase_index_;
+  commit_read(5);
+  EXPECT_FALSE(does_job_fail());
 }
 
 TEST_F(WitnessReadTest, ConfirmationInTheSameRoundRemovesTheError) {
