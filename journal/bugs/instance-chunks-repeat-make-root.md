@@ -18,3 +18,6 @@ Calls of `make_root` for paths of 10 ms tasks, with one worker for each instance
 | 2 | 200 | 500 ms | Yes | 155 | 10 |
 | 32 | 800 | 30 ms | No | 1,691 | 64 |
 | 32 | 800 | 30 ms | Yes | 1,450 | 369 |
+
+**A regression of this fix.** A second model got 112 to 124 for 128 if `make_search` threw for other lines. The failed instance left the flag for a thread without the root's variables set, so a reused thread repeated `make_root`.
+That call changed nothing, and the node concluded that no thread needs it. Reusing a thread now clears the flag. `test_failed_instances_do_not_remove_the_root_variables_of_others` failed in four of four runs without that.

@@ -28,8 +28,11 @@ A wrong job runs to its end before it fails.
 **A regression of this fix.** A second model took the answer from the record in `set_up_next_round`, and let the next round's tasks read it. That noted the read again, and the correct job failed at its end.
 The home now remembers the value that set-up code has read, and notes no read of it. `LaterRoundMayReadAValueThatSetUpCodeHasRead` is the test. `FailsTheJobUntilSetUpCodeReadsTheRecord` had required that failure, and now uses a new value in its second round.
 
+After one crash, a family of 300,000 records also made a job three times slower, because each operation visited all notes to name one. It now visits one page: 16 s of CPU time, against 15 s without the crash. No test times that.
+
 ## Open
 
+- A task that reads a record and then proposes the same value does not confirm it. After a crash, the next round's `get_cached_bound` therefore lacks that value, unlike in 0.4.0. A confirmation would also remove the note.
 - Set-up code that reads the record, for example to log it, and answers with the result still gets a wrong answer. The runtime cannot see what the code does with a value.
   The expected failure is `test_set_up_code_that_ignores_the_witness_that_it_reads_gives_no_wrong_result`.
 - Python still guards every read: `test_report_may_take_the_answer_from_a_record_that_tasks_read`. The same rule would end that refusal, but would turn the refusal of the programs above into a wrong answer.

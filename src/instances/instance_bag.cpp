@@ -280,6 +280,7 @@ class InstanceBag final : public WorkerBag {
       root_threads_.splice(root_threads_.end(), root_threads_, entry);
       thread_ = entry->thread;
       piece_->has_thread = true;
+      lacks_root_variables_ = false;
     }
   }
 

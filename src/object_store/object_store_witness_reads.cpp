@@ -12,6 +12,17 @@ namespace {
 
 constexpr std::string_view witness_error_prefix = "rolled_back_update_read: the job has ended, and ";
 
+/// Visits only the pages up to the first with an object. `table` is not empty.
+BytesView get_any_state(const ObjectTable& table) {
+  std::optional<BytesView> state;
+  for (std::uint64_t id_high = table.get_range().first; !state;) {
+    const auto [page, range] = table.get_page(id_high);
+    page.visit_objects([&](const StoredObject& object) { state = object.state; });
+    id_high = range.get_last() + 1;
+  }
+  return *state;
+}
+
 }  // namespace
 
 bool is_witness_read_error(std::string_view error) {
@@ -67,8 +78,8 @@ std::optional<std::string> ObjectStore::describe_witness_read() const {
   if (!has_objects(group)) {
     return std::nullopt;
   }
-  BytesView read;
-  groups_.at(group).visit_objects([&](const StoredObject& object) { read = object.state; });
+  // This runs after each operation, and a family of records can have many notes.
+  const BytesView read = get_any_state(groups_.at(group));
   return fmt::format(
       "{}neither `report` nor `set_up_next_round` has read {} since tasks read a value in it whose task was "
       "rolled back, by a fault or by `finish`. If they pruned by that value, the result lacks its solution. "

@@ -525,6 +525,44 @@ struct LoggedPath {
   [[nodiscard]] auto make_search() const { return lifeline::BranchAndBound(*this); }
 };
 
+/// Counts the leaves of a binary tree by a weight that `make_root` sets. `make_search` rejects the height 0.
+struct WeightedTree {
+  struct Search {
+    using Task = int;
+    using Result = std::uint64_t;
+    int height = 0;
+
+    [[nodiscard]] Task make_root() const {
+      thread_weights = {1};
+      return height;
+    }
+
+    static void execute(Task task, lifeline::Context<Search>& context) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(6));
+      if (task == 0) {
+        return context.add(thread_weights.size());
+      }
+      context.spawn(task - 1);
+      context.spawn(task - 1);
+    }
+  };
+
+  int height = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "That of the tree", height);
+  }
+
+  static auto get_derived_data() { return std::tie(); }
+
+  [[nodiscard]] Search make_search() const {
+    if (height == 0) {
+      throw std::runtime_error("`height` is 0");
+    }
+    return {height};
+  }
+};
+
 /// The pause lets calls on other threads overlap.
 int draw_weight() {
   std::ignore = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
@@ -642,6 +680,9 @@ int main(int argc, char** argv) {
   }
   if (form == "logged_path") {
     return lifeline::run_main<LoggedPath>(argc, argv);
+  }
+  if (form == "weighted_tree") {
+    return lifeline::run_main<WeightedTree>(argc, argv);
   }
   if (form == "appended_table") {
     return lifeline::run_main<AppendedTable>(argc, argv);

@@ -133,6 +133,17 @@ def test_chunks_and_progress_reports_of_an_instance_do_not_repeat_make_root(clus
     assert 2 <= process.read_stderr().count("make_root call") <= 16 + duration_s / 2
 
 
+def test_failed_instances_do_not_remove_the_root_variables_of_others(cluster, monkeypatch):
+    monkeypatch.setenv("MAIN_FORM", "weighted_tree")
+    heights = [7 if index % 7 == 0 else 0 for index in range(300)]
+    path = write_file(cluster, "lines", "".join(f"{height}\n" for height in heights))
+    options = ["--nodes", 3, "--workers", 8, "--json", "--instances", path]
+    process = cluster.run_process("round-state-search", "run", *options)
+    process.assert_exit_code(0)
+    lines = json.loads(process.read_stdout())["result"]["instances"]
+    assert [line.get("result") for line in lines] == [128 if height else None for height in heights]
+
+
 def test_instance_whose_make_search_sets_a_thread_local_variable_fails(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "thread_local_problem")
     path = write_file(cluster, "lines", "2\n3\n")
