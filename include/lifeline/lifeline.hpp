@@ -33,7 +33,7 @@
 //
 // `make_root` or `make_root_bag` runs once for a round in every process, so tasks may read the static
 // variables that it sets. In a search without rounds and set-up code, it runs and fails as the end of
-// `make_search`. Worker processes call it after their fork.
+// `make_search`. Each worker also calls it in a worker process, with moves, or if it sets a thread_local.
 //
 // These names are reserved: such a member that is private, lacks `const` or has another signature is a
 // compile error. Only in a `final` class is a private one not detected, if it is static or the compiler is

@@ -8,7 +8,7 @@
 
 **Fix.** Every update of a client waits for that snapshot.
 
-**Cost.** A client that only adds now causes one snapshot in each round, and its first reply in that round waits for it.
+**Cost.** A client that only adds now causes one snapshot in each round, and its first reply in that round waits for it. With rounds of 20 ms, a client that adds one call at a time made 125 calls in 6 s instead of 5,376 (one run each, on a loaded host). Writes already had that cost.
 
 **Test.** `ShardLogTest.UpdatesAwaitASnapshotOfTheRoundAndReadsDoNot`. It replaces a test that required the earlier behavior.
 

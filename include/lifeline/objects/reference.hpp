@@ -181,11 +181,11 @@ class ObjectRef : public NamedRef {
     });
   }
 
-  /// Returns the current state; linearizable. That includes the updates of tasks that have not committed. So
-  /// a round fails with `rolled_back_update_read` if it ends with a register or record whose value tasks have
-  /// read and no committed task has stored. Storing a value right after reading it does not count. If the
-  /// record has a witness, and the search has no solution file but can read the record in `report` or
-  /// `set_up_next_round`, the job fails only at its end, and only if that code has not read the record since.
+  /// Returns the current state; linearizable, except that a task omits a value that `finish` has abandoned.
+  /// That includes uncommitted updates. So a round fails with `rolled_back_update_read` if it ends with a
+  /// value that tasks have read and no committed task has stored, other than right after reading it. For a
+  /// record with a witness, in a search without a solution file that can read it in `report` or
+  /// `set_up_next_round`, the job fails only at its end, and only if that code has not read the record.
   [[nodiscard]] State read(Caller caller) const { return read_async(caller).get_result(); }
 
   Future<State> read_async(Caller caller) const {
