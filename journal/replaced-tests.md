@@ -469,3 +469,13 @@ Those that were added after e610de86 were only read.
 | `test_finish_and_records_belong_to_one_instance` | Its program finishes at the first leaf whose index is 500 modulo 512, instead of leaf 500. The test was wrong: no order of chunks is promised, so that leaf of a tree of depth 50 could wait forever. Still only one leaf finishes, and the assertions are unchanged. |
 | `ported_search.cpp` | The padding of its constant table now always differs between the parser and a task. |
 | The mock of `scancel` | `--state=PENDING` now cancels the pending jobs. |
+
+## Changes of 58ce263c and 66fa17a4
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It only read the two unit tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_finish_and_records_belong_to_one_instance` | See above | **As strict, and it hides no hang of `finish`.** Under load, the earlier program had no result after 12 s in 6 of 467 jobs. The new one ended in 1,000 of 1,000, and it also has only one finishing leaf. A lost `finish` would have stopped about 13 of them. |
+| `ShardLogTest.UpdatesAwaitASnapshotOfTheRoundAndReadsDoNot` | An `add` must await snapshot 2 instead of 1. | **Stricter.** The earlier value was [the bug](bugs/client-add-reaches-earlier-round.md). `AddAndRecordUpdateAwaitOnlyTheCreationOfTheirObject` still requires that the adds of tasks cause no further wait. |
+| `WitnessReadTest.FailsTheJobUntilSetUpCodeReadsTheRecord` | Its second round stores and reads 6 instead of 5. | **Narrower, kept.** It no longer requires an error for a value whose witness set-up code has already read. `LaterRoundMayReadAValueThatSetUpCodeHasRead` requires the opposite. The second round still shows that a read by set-up code excuses no later value. |

@@ -14,3 +14,4 @@
 
 **Open.** A call that has no reply when the job restarts continues in the next run, as does any later call. The repeated round can see it. No wait prevents that, because the client does not name a round.
 The [manual](../../docs/global-references.md#external-clients) gives two safe forms.
+`test_update_of_a_client_reaches_no_earlier_round` is a strict expected failure. It restarts the job on a node without workers, so that the client's write precedes the repeated task.

@@ -12,3 +12,5 @@ For limits that cannot be read, such as `ulimit -u`, and for workers that grow l
 **Cost.** With large workers, or fewer than about 110 free process ids, the cores idle while tasks wait for objects.
 
 **Test.** `test_spare_worker_processes_stay_within_the_memory_limit`, `test_thread_that_ends_with_its_spare_process_loses_no_task` and `AvailableMemoryTest.CountsThePidsOfTheTightestGroup`.
+
+**Open.** Under a `pids.max` of 75, [nodes still exit](thread-reserves-share-a-limit.md).

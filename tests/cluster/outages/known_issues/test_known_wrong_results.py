@@ -4,6 +4,7 @@ import json
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
+from processes import wait_until
 from scripted_job import select_typed_search, start_script, wait_for_blocked_task
 
 
@@ -76,6 +77,28 @@ def test_task_may_read_an_abandoned_value_after_set_up_code(cluster):
     is_known_error = document.get("error", "").startswith("rolled_back_update_read")
     assert_promise(document["state"] == "finished", document, is_known_error)
     assert document["result"] == 100
+
+
+@mark_known_issue("a client names no round, so a repeated earlier round sees its update", True)
+def test_update_of_a_client_reaches_no_earlier_round(cluster, gated_job, start_client):
+    """The task of round 0 lowers `limit/0` to 3. No task of round 1 uses that register."""
+    gated_job.faulty_path_text = ""
+    nodes = gated_job.start_job(1)
+    cluster.wait_for_tasks(nodes)
+    gated_job.client.run_operation("write", "gate", value=0)  # Its reply waits for a snapshot of round 0.
+    gated_job.client.run_operation("write", "gate", value=1)
+    # Like `status`, a monitor shows the round without a snapshot.
+    monitor = start_client("--job-dir", cluster.job_directory, "--timeout-s", 120, "--monitor")
+    wait_until(lambda: monitor.run_operation("read", "set_up_count") == 1, "the set-up of round 1")
+    if HAS_TRIGGER:
+        cluster.kill_nodes(nodes)
+        # Without workers, the repeated task of round 0 cannot precede the client's write.
+        cluster.wait_for_members([cluster.start_node("--default-problem", worker_count=0)])
+    gated_job.client.run_operation("write", "limit/0", value=100)
+    gated_job.start_nodes(1)
+    gated_job.run_steps(1)
+    value = gated_job.read_values(["limit/0"])["limit/0"]
+    assert_promise(value == 100, f"the register `limit/0` is {value}", value == 3)
 
 
 def assert_joiner_is_admitted(cluster):
