@@ -6,7 +6,7 @@ Found by a model that tested [the fix for rounds](open-gaps-of-state-fixes.md), 
 - **Cause.** The problem of any search with rounds ended with the generator's state.
 - **Fix.** If the state varies between two parses, and a forked child completes `set_up` and the first `make_root` without a draw, the problem ends with an empty list of states. That is equal for all commands, and makes the first set-up code append its states to the round.
 - **Cost.** A `node` or `run --hosts` whose parser uses `rand` starts a new job with rounds 1.1 s later. With a varying seed, it runs `set_up` and `make_root` once more. Processes that do not parse lack the seed, as in 0.4.0.
-- **Open.** A draw in the first round, and a `--seed` member of a job of `run`. Without `set_up`, the first `set_up_next_round` draws other numbers if another node repeats it, as in 0.4.0.
+- **Open.** A draw in the first round, and a `--seed` member of a job of `run`. Without `set_up`, the first `set_up_next_round` draws other numbers if another node repeats it, which [can fail the job](repeated-set-up-has-another-seed.md).
 - **Test.** `test_nodes_with_different_varying_seeds_share_a_job_whose_later_rounds_draw`
 
 | Option | Outcome |

@@ -32,7 +32,7 @@ After one crash, a family of 300,000 records also made a job three times slower,
 
 ## Open
 
-- A task that reads a record and then proposes the same value does not confirm it. After a crash, the next round's `get_cached_bound` therefore lacks that value, unlike in 0.4.0. A confirmation would also remove the note.
+- A task that reads a record and then proposes the same value does not confirm it. After a crash, the next round's `get_cached_bound` therefore lacks that value, unlike in 0.4.0. [It has its own note](repeated-proposal-is-no-bound.md).
 - Set-up code that reads the record, for example to log it, and answers with the result still gets a wrong answer. The runtime cannot see what the code does with a value.
   The expected failure is `test_set_up_code_that_ignores_the_witness_that_it_reads_gives_no_wrong_result`.
 - Python still guards every read: `test_report_may_take_the_answer_from_a_record_that_tasks_read`. The same rule would end that refusal, but would turn the refusal of the programs above into a wrong answer.
