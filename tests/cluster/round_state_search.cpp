@@ -1,9 +1,12 @@
 // Searches whose code outside the tasks uses static variables. The variable MAIN_FORM selects one.
+#include <unistd.h>
+
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
+#include <fstream>
 #include <iostream>
 #include <lifeline/lifeline.hpp>
 #include <lifeline/skeletons.hpp>
@@ -353,6 +356,33 @@ struct LateDraws : CountedRounds<2> {
   }
 };
 
+/// `validate` seeds `rand` anew in each process, and `set_up_next_round` stores a number of it in a register.
+/// The task waits while the file `slow` exists. The set-up code waits while `slow_set_up` does.
+struct StoredDraw : CountedRounds<0> {
+  static void wait_for_removal(const char* path) {
+    while (std::filesystem::exists(path)) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
+  static void validate() { std::srand(std::random_device()()); }
+  static Task make_root() { return 1; }
+
+  static void execute(Task task, lifeline::Context<StoredDraw>& context) {
+    wait_for_removal("slow");
+    context.add(task);
+  }
+
+  static std::optional<Round> set_up_next_round(const Round& /*round*/, Result /*sum*/,
+                                                lifeline::SetupContext& context) {
+    const int sample = std::rand();  // NOLINT(concurrency-mt-unsafe, cert-msc*)
+    lifeline::GlobalRef<lifeline::Register<int>>("sample").create(context, sample);
+    std::ofstream("set_up_pids", std::ios::app) << getpid() << '\n';
+    wait_for_removal("slow_set_up");
+    return std::nullopt;
+  }
+};
+
 /// Each of 256 leaves adds the weight that `make_root` has stored. The variable WEIGHT is added to it.
 template <bool IsThreadLocal, bool IsReported = false>
 struct RootWeight {
@@ -677,6 +707,9 @@ int main(int argc, char** argv) {
   }
   if (form == "late_draws") {
     return lifeline::run_main<LateDraws>(argc, argv);
+  }
+  if (form == "stored_draw") {
+    return lifeline::run_main<StoredDraw>(argc, argv);
   }
   if (form == "logged_path") {
     return lifeline::run_main<LoggedPath>(argc, argv);

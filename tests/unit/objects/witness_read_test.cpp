@@ -1,6 +1,7 @@
 // R28 for a record with a witness, which set-up code can read after the round.
 #include <gtest/gtest.h>
 
+#include "../known_issue.hpp"
 #include "lifeline/global_ref.hpp"
 #include "object_access/confirmation_log.hpp"
 #include "object_store/object_store.hpp"
@@ -92,6 +93,26 @@ TEST_F(WitnessReadTest, ConfirmationInTheSameRoundRemovesTheError) {
   store_.advance_set_up_phase(phase_index_);
   commit_update(5);
   EXPECT_FALSE(does_job_fail());
+}
+
+TEST_F(WitnessReadTest, RepeatedProposalAfterAReadConfirmsTheValue) {
+  const auto get_read_status = [this] {
+    return store_.execute_operation(make_record_operation(Opcode::read)).status;
+  };
+  store_provisional_value(5);  // Its task is rolled back.
+  const Bytes record = encode_record(5);
+  ConfirmationLog log;
+  log.add_witness_read(make_address("best"), get_type_id<Best>(), record, phase_index_);
+  store_provisional_value(5);
+  log.add_update(make_address("best"), get_type_id<Best>(), {{.run_number = 1}, Opcode::combine, record},
+                 false);
+  commit_task(log);
+  const CallStatus status = get_read_status();
+
+  commit_update(5);  // The control: the same proposal without a read.
+  ASSERT_EQ(get_read_status(), CallStatus::ok);
+  expect_known_issue(status == CallStatus::still_provisional,
+                     "a proposal of the value that its task has read does not confirm that value");
 }
 
 TEST_F(WitnessReadTest, FinishOfTheSameRoundRemovesTheError) {

@@ -4,6 +4,7 @@ import json
 import time
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from processes import wait_until
 
 
 @mark_known_issue("the state of the generator is part of the problem", is_deterministic=True)
@@ -19,6 +20,25 @@ def test_seed_member_with_a_seed_from_the_clock_is_admitted(cluster, monkeypatch
     member = cluster.start_node(*options, "--job-dir", "private", "--delay-s", 0)
     exit_code = member.wait_for_exit()
     assert_promise(exit_code == 0, member.read_stderr(), "the problem differs" in member.read_stderr())
+
+
+@mark_known_issue("neither the problem nor round 0 has the state of the generator", is_deterministic=True)
+def test_repeated_set_up_code_draws_the_same_number(cluster, monkeypatch):
+    cluster.program = "round-state-search"
+    monkeypatch.setenv("MAIN_FORM", "stored_draw")
+    pid_path = cluster.directory / "set_up_pids"
+    for name in ("slow", "slow_set_up", pid_path.name):
+        (cluster.directory / name).touch()
+    nodes = cluster.start_nodes(3, worker_count=1)
+    cluster.wait_for_stable_members(nodes)
+    (cluster.directory / "slow").unlink()
+    pid = int(wait_until(pid_path.read_text, "the creation of the register").split()[0])
+    if HAS_TRIGGER:
+        cluster.kill_nodes([next(node for node in nodes if pid in node.list_session_pids())])
+    (cluster.directory / "slow_set_up").unlink()
+    document = cluster.wait_for_result()
+    has_known_symptom = "nondeterministic_set_up" in str(document.get("error"))
+    assert_promise(document.get("result") == 1, document, has_known_symptom)
 
 
 @mark_known_issue("each call of `make_root` continues the sequence of the process", is_deterministic=False)
