@@ -174,6 +174,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The program generator](program-generator.md)
 - [The generator of Python scripts](python-generator.md)
 - [The promise check and the outage tests](promise-check.md)
+- [The last check of the promises before release 0.5.0](promise-check-0.5.0.md)
 - [Tests and checkers that were changed or replaced](replaced-tests.md)
 - [New-user trial](new-user-trial.md)
 

@@ -10,7 +10,7 @@ That count is calculated, since the logs have no views. Every sender then had a 
 
 **Wrong guess.** The ranges of deep splits were suspected of clustering the keys in the index. They do not: the index uses other bits of the hash.
 
-**Not fixed.** Commit 1088ca64, on the branch `overload-split`, lets only a primary that is also a partition's owner split it. The planner gives a child another owner, so the pool then spreads like a binomial tree.
+**Not fixed.** Commit 1088ca64 lets only a primary that is also a partition's owner split it. The planner gives a child another owner, so the pool then spreads like a binomial tree.
 It passed the simulation tests with keys and 300 fresh seeds. Each cell is one run, unless it has two figures.
 
 | | Without | With |
