@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -190,7 +191,7 @@ void FailureReporter::report_crash(const Crash& crash) {
   }
   const Membership membership = complete_membership(get_membership(), context_->get_directory());
   // A read beyond the end of a truncated input file raises SIGBUS, and other contents can cause any crash.
-  if (std::optional<std::string> cause = membership.view ? find_input_file_change() : std::nullopt) {
+  if (std::optional<std::string> cause = find_input_file_change()) {
     fail_job(crash, membership, std::move(*cause));
   }
   record_crash(membership);
@@ -240,6 +241,11 @@ std::set<ProcessNonce> FailureReporter::list_crashed_processes(const Membership&
 /// Throws SupersededError if a later run exists.
 void FailureReporter::fail_job(const Crash& crash, const Membership& membership, std::string error) const {
   std::this_thread::sleep_for(crash.is_main_thread ? Duration{} : job_end_timeout);
+  if (!membership.view) {  // A task can outlast the session.
+    context_->get_log().write_diagnostic(error);
+    context_->get_log().flush_lines();
+    exit_process(EXIT_FAILURE);
+  }
   View view = *membership.view;
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
   const ResultDocument result =

@@ -134,10 +134,10 @@ def test_write_to_the_mapped_file_fails_the_job(cluster, table, task_count):
     assert f"input_file_changed: {table}" in document["error"]
 
 
-@pytest.mark.parametrize("node_count", [1, 3])
-def test_truncation_of_the_mapped_file_fails_the_job_and_crashes_no_node(cluster, table, node_count):
-    """The next task reads beyond the end of the file, which raises SIGBUS."""
-    arguments = ["--table", table, "--task-count", ENTRY_COUNT, "--task-us", 20_000]
+@pytest.mark.parametrize("node_count, task_us", [(1, 20_000), (3, 20_000), (3, 500_000)])
+def test_truncation_of_the_mapped_file_fails_the_job_and_crashes_no_node(cluster, table, node_count, task_us):
+    """The next task reads beyond the end of the file, which raises SIGBUS. A long one outlasts the job."""
+    arguments = ["--table", table, "--task-count", ENTRY_COUNT, "--task-us", task_us]
     nodes = cluster.start_busy_nodes(node_count, *arguments, worker_count=1)
     os.truncate(table, 0)
     assert cluster.wait_for_result()["error"].startswith(f"input_file_changed: {table}")

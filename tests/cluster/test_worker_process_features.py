@@ -18,14 +18,14 @@ def select_worker_processes(monkeypatch):
     monkeypatch.setenv("LIFELINE_WORKER_PROCESSES", "1")
 
 
-def run_under_kills(cluster, program, *arguments):
+def run_under_kills(cluster, program, *arguments, may_kill=lambda pid: True):
     """Return the result document of two nodes, of which a worker is killed every 0.1 s, up to 20 times."""
     cluster.program = program
     nodes = cluster.start_nodes(2, *arguments, worker_count=3)
     kill_count = 0
     while kill_count < 20 and not cluster.has_ended():
         time.sleep(0.1)
-        if pids := list_pids_named(random.choice(nodes), "lifeline-worker"):
+        if pids := list(filter(may_kill, list_pids_named(random.choice(nodes), "lifeline-worker"))):
             kill_process(random.choice(pids))
             kill_count += 1
     document = cluster.wait_for_result()
@@ -75,7 +75,16 @@ def test_workers_map_the_input_file(cluster):
 
 def test_long_task_splits_for_all_workers(cluster):
     log_path = cluster.directory / "starts"
-    document = run_under_kills(cluster, "splitting-search", "halve", 15_000, log_path)
+    log_path.touch()
+
+    def may_kill(pid):
+        """Eight kills during one task fail the job by design, and these tasks outlast several kills."""
+        starts = [line.split() for line in log_path.read_text().split("\n")[:-1]]
+        ranges = [start[2:] for start in starts]
+        own_ranges = [start[2:] for start in starts if int(start[0]) == pid]
+        return not own_ranges or ranges.count(own_ranges[-1]) < 6
+
+    document = run_under_kills(cluster, "splitting-search", "halve", 15_000, log_path, may_kill=may_kill)
     assert document["result"] == sum(range(15_000))
     assert len(read_started_pids(log_path)) >= 6
 
