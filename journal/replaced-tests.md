@@ -479,3 +479,10 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 | `test_finish_and_records_belong_to_one_instance` | See above | **As strict, and it hides no hang of `finish`.** Under load, the earlier program had no result after 12 s in 6 of 467 jobs. The new one ended in 1,000 of 1,000, and it also has only one finishing leaf. A lost `finish` would have stopped about 13 of them. |
 | `ShardLogTest.UpdatesAwaitASnapshotOfTheRoundAndReadsDoNot` | An `add` must await snapshot 2 instead of 1. | **Stricter.** The earlier value was [the bug](bugs/client-add-reaches-earlier-round.md). `AddAndRecordUpdateAwaitOnlyTheCreationOfTheirObject` still requires that the adds of tasks cause no further wait. |
 | `WitnessReadTest.FailsTheJobUntilSetUpCodeReadsTheRecord` | Its second round stores and reads 6 instead of 5. | **Narrower, kept.** It no longer requires an error for a value whose witness set-up code has already read. `LaterRoundMayReadAValueThatSetUpCodeHasRead` requires the opposite. The second round still shows that a read by set-up code excuses no later value. |
+
+A further model read these two changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_long_task_splits_for_all_workers` | It spares a worker whose task has started six times. In one run, its random kills had hit one task eight times, which fails a job by design. | As strict otherwise: the assertions, the workload and the 20 kills are unchanged. |
+| `test_truncation_of_the_mapped_file_fails_the_job_and_crashes_no_node` | A further case with long tasks | Stricter |
