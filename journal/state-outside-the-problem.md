@@ -76,7 +76,15 @@ The first forked trial delayed the result by 1 s, from 0.3 s to 1.3 s, because t
 If `make_root` names the variable too, a forked child calls it with the old and the new value, so a `make_root` that copies the value from the round, or only prints it, is accepted.
 A program with a log, a history, a generator, a timer, counters, a locked cache and lazy tables was accepted. Its variants that set an integer, a `double`, a flag, an atomic, a field or the length of a vector were refused.
 
-An array is reached by its address, like a locked cache or the scratch memory of `--workers 1`. Watching whether tasks write it would make the refusal depend on which tasks the node has run, so arrays remain open.
+An array is reached by its address, like a locked cache or the scratch memory of `--workers 1`. Watching whether tasks write it would make the refusal depend on which tasks the node has run, so a trial covers them:
+
+| Option for tables | Outcome |
+|---|---|
+| Fork before set-up code, and keep that child as the other node | Not built. Every round would fork, also if nothing changes. |
+| **Copy the variables and their blocks beforehand. Forked children run the first tasks with the new and with the old bytes** | Chosen. It needs no machine code, so it also finds reads behind a pointer. Only the first three calls of a process are tried, since a trial takes 0.3 s. |
+
+A freed block cannot get its old bytes back without corrupting the heap, so such a call has no trial. A variable that the tasks write is omitted, since a generator or a history table changes only their order.
+The same comparison of outcomes tests [a parser's map](bugs/parser-initializes-static-from-argument.md), and [a `thread_local` variable of `make_search`](bugs/thread-local-of-make-search.md).
 
 ## Variables of instances
 

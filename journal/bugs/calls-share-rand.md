@@ -6,5 +6,4 @@ Found by a model that tested ordinary programs.
 - **Cause.** The generator belongs to the process. Concurrent calls interleaved their draws, and a repeated `make_root` continued the sequence.
 - **Fix.** Such a call takes a lock at its first use of a generator, and restores the states with which a job of its own would make it. See [the decision](../state-outside-the-problem.md#generators-of-the-c-library).
 - **Cost.** Calls that use a generator run one at a time. Tasks that draw can get the same numbers again after such a call.
-- **Open.** The `thread_local` table in a job of its own, and instances with moves. Both call `make_root` from a public header.
 - **Tests.** `test_each_worker_and_instance_draws_the_numbers_of_its_seed`, `test_space_with_moves_draws_from_the_seed_of_validate`

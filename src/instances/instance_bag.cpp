@@ -12,6 +12,7 @@
 #include "instances/instance_thread.hpp"
 #include "lifeline/detail/key_record.hpp"
 #include "lifeline/objects/record.hpp"
+#include "lifeline/skeletons/root_state.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -127,6 +128,7 @@ class InstanceBag final : public WorkerBag {
       if (is_shared() && get_end_record().get_cached_bound(piece_->access) > 0) {
         return end_piece();
       }
+      const RootCallWrapper wrapper([this](const auto& make_root) { call_make_root(make_root); });
       task_count = piece_->bag->is_empty() ? 0 : piece_->bag->process_tasks(condition);
       get_delta().task_count += task_count;
       if (piece_->private_total) {

@@ -8,6 +8,7 @@
 #include <cctype>
 #include <iostream>
 #include <map>
+#include <set>
 #include <string_view>
 #include <unordered_set>
 
@@ -337,6 +338,37 @@ std::optional<std::string> StaticVariables::find_changed_variable(
   });
   return block != blocks_.end() ? std::optional(describe_variable(symbols_[block->variable_index]))
                                 : std::nullopt;
+}
+
+std::optional<std::vector<StaticVariables::SavedRegion>> StaticVariables::save_regions(
+    std::size_t max_size) const {
+  std::vector<SavedRegion> saved_regions;
+  std::size_t size = 0;
+  for (const std::vector<Region>* regions : {&variables_, &blocks_}) {
+    for (const Region& region : *regions) {
+      if (symbols_[region.variable_index].is_thread_local ||
+          InitialMemory::find_stack(get_address(region.memory.data()))) {
+        continue;
+      }
+      if ((size += region.memory.size()) > max_size) {
+        return std::nullopt;
+      }
+      saved_regions.push_back({region.variable_index, region.memory, Bytes(region.memory)});
+    }
+  }
+  return saved_regions;
+}
+
+bool StaticVariables::has_regions(const std::vector<SavedRegion>& regions) const {
+  std::set<std::pair<const char*, std::size_t>> extents;
+  for (const std::vector<Region>* own_regions : {&variables_, &blocks_}) {
+    for (const Region& region : *own_regions) {
+      extents.emplace(region.memory.data(), region.memory.size());
+    }
+  }
+  return std::ranges::all_of(regions, [&](const SavedRegion& region) {
+    return extents.contains({region.memory.data(), region.memory.size()});
+  });
 }
 
 std::string StaticVariables::find_symbol_name(const void* address) const {

@@ -64,6 +64,21 @@ class StaticVariables {
   /// Describes a variable that points to memory of unknown extent, such as that of `mmap`.
   [[nodiscard]] std::optional<std::string> find_unverifiable_variable() const;
 
+  /// A part of a variable, or of the memory that it points to, with a copy of its bytes.
+  struct SavedRegion {
+    std::size_t variable_index = 0;
+    BytesView memory;
+    Bytes value;
+  };
+
+  /// Copies all but the thread_local variables, or returns nothing if they have over `max_size` bytes.
+  [[nodiscard]] std::optional<std::vector<SavedRegion>> save_regions(std::size_t max_size) const;
+
+  /// Whether that memory was recorded as a variable or as a block.
+  [[nodiscard]] bool has_regions(const std::vector<SavedRegion>& regions) const;
+
+  [[nodiscard]] const ElfFile::Variable& get_variable(std::size_t index) const { return symbols_[index]; }
+
  private:
   struct Region {
     std::size_t variable_index = 0;

@@ -24,6 +24,7 @@ lifeline_add_layer(program
     sequential_progress.cpp
     set_up_bag.cpp
     set_up_check.cpp
+    set_up_trial.cpp
     solution_path.cpp
     spawn_comparison.cpp
     task_code.cpp

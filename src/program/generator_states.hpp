@@ -54,10 +54,6 @@ class ExclusiveDraws {
   GeneratorScope scope_;
 };
 
-/// Calls `make_root`, so that all calls with one `states` draw the same numbers. The first one that uses a
-/// generator stores its initial states there. Such calls run one at a time, which also guards `states`.
-void call_with_equal_draws(Bytes& states, const std::function<void()>& make_root);
-
 /// Restores the generators from `states`, or stores their present states there if it is empty.
 void restore_or_store_states(Bytes& states);
 

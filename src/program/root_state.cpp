@@ -5,16 +5,21 @@
 #include <mutex>
 #include <thread>
 
+#include "lifeline/detail/round_generators.hpp"
 #include "os/forked_call.hpp"
 #include "os/static_variables.hpp"
 #include "os/system.hpp"
 #include "program/batch_scope.hpp"
 #include "program/construction_check.hpp"
-#include "program/generator_states.hpp"
 #include "program/parser_check.hpp"
 #include "program/task_trial.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+constinit thread_local const RootCallWrapper::Function* current_wrapper = nullptr;
+
+}  // namespace
 
 class RootStates::Check {
  public:
@@ -101,8 +106,20 @@ void RootStates::enable_checks(const Program& program) const {
   note_worker_roots();
 }
 
+bool RootStates::has_check() const {
+  return check_ || current_wrapper != nullptr;
+}
+
 void RootStates::call_with_check(const std::function<void()>& make_root) const {
-  check_->call_make_root(make_root);
+  check_ ? check_->call_make_root(make_root) : (*current_wrapper)(make_root);
+}
+
+RootCallWrapper::RootCallWrapper(Function wrapper) : wrapper_(std::move(wrapper)) {
+  current_wrapper = &wrapper_;
+}
+
+RootCallWrapper::~RootCallWrapper() {
+  current_wrapper = nullptr;
 }
 
 }  // namespace lifeline::detail

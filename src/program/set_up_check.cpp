@@ -10,6 +10,7 @@
 #include "os/forked_call.hpp"
 #include "os/heap_blocks.hpp"
 #include "os/static_variables.hpp"
+#include "program/set_up_trial.hpp"
 #include "program/task_code.hpp"
 
 namespace lifeline::detail {
@@ -80,9 +81,15 @@ bool does_round_depend_on(const WatchedVariable& variable, BytesView old_value,
   return call_in_forked_child(compare_roots, expected_root_duration) == encode(true);
 }
 
-}  // namespace
+[[noreturn]] void refuse_variable(const std::string& mangled_name) {
+  throw InputError(fmt::format(
+      "the static variable `{}` has changed in set-up code, and the next round reads it. Set-up code runs "
+      "on one node, so return the value in the `Round`, and copy it to the variable in `make_root(const "
+      "Round&)`",
+      boost::core::demangle(mangled_name.c_str())));
+}
 
-void call_with_set_up_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root) {
+void call_with_code_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root) {
   // Never destroyed, since an abandoned worker may outlive `main`.
   static const auto& variables = *new std::vector<WatchedVariable>(list_watched_variables());
   static auto& is_harmless = *new std::vector<std::atomic<bool>>(variables.size());
@@ -110,14 +117,22 @@ void call_with_set_up_check(const std::function<bool()>& set_up, const std::func
   for (const std::size_t index : changed_indices) {
     if (!variables[index].task_use.is_address_taken &&
         does_round_depend_on(variables[index], old_values[index], encode_root)) {
-      throw InputError(fmt::format(
-          "the static variable `{}` has changed in set-up code, and the next round reads it. Set-up code "
-          "runs "
-          "on one node, so return the value in the `Round`, and copy it to the variable in `make_root(const "
-          "Round&)`",
-          boost::core::demangle(variables[index].name.c_str())));
+      refuse_variable(variables[index].name);
     }
     is_harmless[index] = !variables[index].task_use.is_address_taken;
+  }
+}
+
+}  // namespace
+
+void call_with_set_up_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root,
+                            const BagFactory& make_bag) {
+  const SetUpTrial trial;
+  bool has_round = false;
+  call_with_code_check([&] { return has_round = set_up(); }, encode_root);
+  if (const std::optional<std::string> name =
+          has_round ? trial.find_input_variable(make_bag) : std::nullopt) {
+    refuse_variable(*name);
   }
 }
 

@@ -32,6 +32,20 @@ def test_set_up_code_that_sets_an_input_of_its_round_is_refused(cluster, command
     assert_set_up_is_refused(process, f"{storage}_weight")
 
 
+@pytest.mark.parametrize("command", [["sequential"], RUN])
+@pytest.mark.parametrize(
+    ("storage", "variable"),
+    [
+        ("table", "weight_table"),
+        ("vector", "weight_vector"),
+        ("map", "weight_map"),
+        ("indirect", "indirect_weight"),
+    ],
+)
+def test_set_up_code_that_fills_a_table_of_its_round_is_refused(cluster, command, storage, variable):
+    assert_set_up_is_refused(cluster.run_process("round-state-search", *command, storage), variable)
+
+
 @needs_known_instructions
 def test_set_up_code_is_refused_if_make_root_sets_the_variable_only_in_the_first_round(cluster, monkeypatch):
     monkeypatch.setenv("MAIN_FORM", "root_rounds")

@@ -85,13 +85,13 @@ def test_resumed_job_continues_the_sequence(cluster):
     assert_output(cluster.run_process(*command), f"{compute_expected_sum(4)}\n")
 
 
-def test_each_worker_and_instance_draws_the_numbers_of_its_seed(cluster, monkeypatch):
+@pytest.mark.parametrize("form", ["drawn_weights", "drawn_weights_with_moves"])
+def test_each_worker_and_instance_draws_the_numbers_of_its_seed(cluster, monkeypatch, form):
+    monkeypatch.setenv("MAIN_FORM", form)
     seeds = range(1, 13)
     expected_sums = [64 * sum(number % 100 for number in draw_numbers(seed, 4)[1::2]) for seed in seeds]
     command = ["run", "--nodes", 2, "--workers", 4]
-    monkeypatch.setenv("MAIN_FORM", "drawn_weights_with_moves")
     assert_output(cluster.run_process(PROGRAM, *command, seeds[0]), f"{expected_sums[0]}\n")
-    monkeypatch.setenv("MAIN_FORM", "drawn_weights")
     assert run_instances(cluster, PROGRAM, command, "".join(f"{seed}\n" for seed in seeds)) == expected_sums
 
 

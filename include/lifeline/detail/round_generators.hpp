@@ -15,6 +15,10 @@ namespace lifeline::detail {
 /// Returns an encoded round or problem without the states of the generators.
 BytesView remove_generator_states(BytesView encoding);
 
+/// Calls `make_root`, so that all calls with one `states` draw the same numbers. The first one that uses a
+/// generator stores its initial states there. Such calls run one at a time, which also guards `states`.
+void call_with_equal_draws(Bytes& states, const std::function<void()>& make_root);
+
 /// Lets set-up code and `make_root` draw the numbers that they would draw in one process. Thread-safe.
 class RoundGenerators {
  public:

@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "lifeline/detail/round_generators.hpp"
 #include "lifeline/detail/search_traits.hpp"
 
 namespace lifeline::detail {
@@ -46,7 +47,9 @@ class RoundRoot {
 
   RoundRoot(const Search& search, std::shared_ptr<const Round> round, RootEffects& effects)
       : search_(&search), round_(std::move(round)) {
-    call_with_root_check([this] { bag_.emplace(make_root_bag(*search_, *round_)); }, effects);
+    call_with_equal_draws(generator_states_, [&] {
+      call_with_root_check([this] { bag_.emplace(make_root_bag(*search_, *round_)); }, effects);
+    });
     sets_thread_locals_ = effects.sets_thread_locals;
   }
 
@@ -56,7 +59,7 @@ class RoundRoot {
       std::unique_lock lock(mutex_);
       if (!prepared_threads_.contains(get_thread_number())) {
         lock.unlock();  // The workers call `make_root` in parallel.
-        make_root_bag(*search_, *round_);
+        call_with_equal_draws(generator_states_, [this] { make_root_bag(*search_, *round_); });
         lock.lock();
         prepared_threads_.insert(get_thread_number());
       }
@@ -79,6 +82,7 @@ class RoundRoot {
   const Search* search_;
   std::shared_ptr<const Round> round_;
   bool sets_thread_locals_ = false;
+  Bytes generator_states_;
   std::mutex mutex_;  ///< Guards the fields below.
   std::set<std::uint64_t> prepared_threads_{get_thread_number()};
   std::optional<Bag> bag_;

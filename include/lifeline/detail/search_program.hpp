@@ -30,8 +30,10 @@ namespace lifeline::detail {
 std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
 
 /// Calls `set_up`, which returns whether a round follows. Throws InputError if it has then changed a static
-/// variable that the round reads. `encode_root` calls that round's `make_root`.
-void call_with_set_up_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root);
+/// variable that the round reads. `encode_root` calls that round's `make_root`, and `make_bag` returns a bag
+/// for its tasks. Both run only in forked children.
+void call_with_set_up_check(const std::function<bool()>& set_up, const std::function<Bytes()>& encode_root,
+                            const std::function<std::unique_ptr<WorkerBag>(WorkerService*)>& make_bag);
 
 /// From this size on, set-up code that calls no object runs where the result was combined. As the input of a
 /// phase, the result would be copied and replicated first (journal/large-results.md).
@@ -176,8 +178,14 @@ struct SearchPhases {
       }
       return encoding.has_value();
     };
-    call_with_set_up_check(encode_round,
-                           [&] { return encode(make_root_bag(search, decode_round(*encoding))); });
+    std::optional<ThreadWorkers> workers;
+    const auto make_bag = [&](WorkerService* service) {
+      return make_search_bag(search, std::make_shared<const Round>(decode_round(*encoding)),
+                             std::make_shared<const ResultIdentity<Result>>(), service, true,
+                             &workers.emplace());
+    };
+    call_with_set_up_check(
+        encode_round, [&] { return encode(make_root_bag(search, decode_round(*encoding))); }, make_bag);
     return encoding;
   }
 

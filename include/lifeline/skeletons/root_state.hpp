@@ -9,6 +9,20 @@
 
 namespace lifeline::detail {
 
+/// While it exists, the calling thread's searches without checks call `make_root` through `wrapper`.
+class RootCallWrapper {
+ public:
+  using Function = std::function<void(const std::function<void()>& make_root)>;
+
+  explicit RootCallWrapper(Function wrapper);
+  ~RootCallWrapper();
+  RootCallWrapper(const RootCallWrapper&) = delete;
+  RootCallWrapper& operator=(const RootCallWrapper&) = delete;
+
+ private:
+  Function wrapper_;
+};
+
 /// Thread-safe.
 class RootStates {
  public:
@@ -19,7 +33,7 @@ class RootStates {
   /// change the results of tasks.
   template <typename Owner>
   [[nodiscard]] std::unique_ptr<Owner> make_state_owner(const auto& space) const {
-    if (!check_) {
+    if (!has_check()) {
       return std::make_unique<Owner>(space);
     }
     Owner* owner = nullptr;  // A forked child repeats the call, and keeps all states alive, as workers do.
@@ -30,6 +44,7 @@ class RootStates {
  private:
   class Check;
 
+  [[nodiscard]] bool has_check() const;
   void call_with_check(const std::function<void()>& make_root) const;
 
   mutable std::shared_ptr<Check> check_;

@@ -1,4 +1,4 @@
-"""The state of `rand` neither excludes a node that has the same arguments, nor changes a result."""
+"""A seed from the clock in `validate` excludes no node that has the same arguments."""
 
 import time
 
@@ -18,11 +18,3 @@ def test_seed_member_with_a_seed_from_the_clock_is_admitted(cluster, monkeypatch
     member = cluster.start_node(*options, "--job-dir", "private", "--delay-s", 0)
     exit_code = member.wait_for_exit()
     assert_promise(exit_code == 0, member.read_stderr(), "the problem differs" in member.read_stderr())
-
-
-@mark_known_issue("each call of `make_root` continues the sequence of the process", is_deterministic=False)
-def test_each_call_of_make_root_draws_the_same_numbers(cluster, monkeypatch):
-    monkeypatch.setenv("MAIN_FORM", "drawn_weights" if HAS_TRIGGER else "drawn_weights_with_moves")
-    expected_sum = int(cluster.run_process("round-state-search", "sequential", 1).read_stdout())
-    actual_sum = int(cluster.run_process("round-state-search", "run", "--workers", 2, 1).read_stdout())
-    assert_promise(actual_sum == expected_sum, actual_sum, abs(actual_sum - expected_sum) < 64 * 100)

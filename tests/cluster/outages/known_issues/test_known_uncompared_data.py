@@ -54,10 +54,10 @@ def test_static_initializer_of_a_stripped_parser_that_sets_another_variable_is_r
         assert_promise(process.read_stdout() == "16\n", process.read_stdout(), process.read_stdout() == "0\n")
 
 
-@mark_known_issue("code that takes the address of a variable may write to it", is_deterministic=False)
-def test_static_table_that_set_up_code_fills_reaches_all_nodes(cluster):
-    storage = "table" if HAS_TRIGGER else "round"
-    process = cluster.run_process("round-state-search", "run", "--nodes", 3, "--workers", 2, storage)
+@mark_known_issue("the trial needs the names of the variables", is_deterministic=False)
+def test_static_table_that_stripped_set_up_code_fills_reaches_all_nodes(cluster):
+    program = copy_program(cluster, "round-state-search")
+    process = cluster.run_process(program, "run", "--nodes", 3, "--workers", 2, "table")
     if "static variable" not in process.read_stderr():
         result = int(process.read_stdout())
         assert_promise(result == 6 * 256, f"the result is {result}", result < 6 * 256)
