@@ -25,6 +25,12 @@ bool is_worth_splitting(const ShardConfig& shard, const JobSettings& settings, s
          shard.request_bytes_per_second >= threshold;
 }
 
+/// Such a partition is split by its next primary. The founder of a growing job would otherwise serve
+/// thousands of partitions, each with its own batches and copies, and have no time left to hand them over.
+bool awaits_new_primary(const ShardConfig& shard) {
+  return shard.kind == ShardKind::keys && shard.owner != NodeId::none && shard.owner != shard.get_primary();
+}
+
 }  // namespace
 
 void PoolSplitter::on_view() {
@@ -50,7 +56,7 @@ void PoolSplitter::on_view() {
   std::erase_if(due_shards_, [&](ShardId id) {
     const ShardConfig& shard = view.get_shard(id);
     // R59: a leaver would have to hand over the child too.
-    return has_leaving_replica(view, shard) ||
+    return has_leaving_replica(view, shard) || awaits_new_primary(shard) ||
            root_counts[shard.kind] << shard.range.depth >= shards_per_member * staying_count ||
            shard.range.depth == HashRange::max_depth || !is_worth_splitting(shard, settings, staying_count);
   });

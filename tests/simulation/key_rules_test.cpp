@@ -278,6 +278,33 @@ TEST_P(KeyRules, PartitionsAreCreatedOnceTheStartingNodesHaveJoined) {
   EXPECT_EQ(count_branch("shard_split"), 0);
 }
 
+TEST_P(KeyRules, FounderHandsOverItsPartitionsBeforeTheySplit) {
+  constexpr std::ptrdiff_t joiner_count = 16;
+  Workload& workload = get_settings().workload;
+  workload.phase_task_counts = {1};
+  workload.key_count = key_count;
+  workload.tasks_per_key = 2000;
+  start_nodes(1);
+  const NodeId founder = get_view().members.front().id;
+  const auto count_partitions = [this] {
+    return std::ranges::count(get_view().shards, ShardKind::keys, &ShardConfig::kind);
+  };
+  wait_until([&] { return count_partitions() > 0; });
+  // The founder stays the only replica, as if it were too busy to send its copies.
+  block_packets([](const Packet& packet) { return read_message<CopyPiece>(packet).has_value(); }, 1s);
+  for (std::ptrdiff_t count = 0; count < joiner_count; ++count) {
+    get_cluster().start_process();
+  }
+  get_cluster().run_for(900ms);
+  EXPECT_LE(std::ranges::count_if(get_view().shards,
+                                  [&](const ShardConfig& shard) {
+                                    return shard.kind == ShardKind::keys && shard.get_primary() == founder;
+                                  }),
+            2 * joiner_count);
+  wait_until([&] { return count_partitions() >= 4 * (joiner_count + 1); }, 3s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 // The only wave of a later round visits most nodes before the root task has spawned its key.
 TEST_P(KeyRules, R44AWaveNoticesRecordsForPartitionsThatItHasVisited) {
   Workload& workload = get_settings().workload;
